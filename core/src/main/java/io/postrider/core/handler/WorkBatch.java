@@ -1,0 +1,80 @@
+package io.postrider.core.handler;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input and output of one {@link HandlerWorker#submit} call. A slot has at most one task in a batch.
+ *
+ * <p>A task that ran to its end, emitted no effect and was not asked to commit has no result. Every other task has
+ * exactly one. The batch and its task objects are reused.
+ */
+public final class WorkBatch {
+    /** Slots to free. A slot may already be empty. */
+    public final IntArrayList unloads = new IntArrayList();
+
+    /** Slots to fill. Each has a task in this batch, which fails if the load does. */
+    public final List<Load> loads = new ArrayList<>();
+
+    /** Message records in the {@code EventRecord} layout. Tasks of one mailbox may share a range. */
+    public final ByteWriter records = new ByteWriter(1 << 12);
+
+    public final List<TaskResult> results = new ArrayList<>();
+
+    private final List<Task> tasks = new ArrayList<>();
+    private int taskCount;
+
+    /** Puts a group's committed state in {@code slot}. The briefcase is null before the {@code ATTACH} task. */
+    public record Load(
+            int slot,
+            String mailbox,
+            GroupDefinition definition,
+            @Nullable BriefcaseChange briefcase) {}
+
+    /** Consecutive messages for one group, or one run of any other handler. */
+    public static final class Task {
+        public int slot;
+        public Handler handler = Handler.MESSAGE;
+        /** The number of runs: 1 unless the handler is {@code MESSAGE}, and 0 for a task that only commits. */
+        public int runCount;
+        /** The position in {@link WorkBatch#records} of the first message. */
+        public int recordPosition;
+        /** The mailbox offset of the first message. The others follow without gaps. */
+        public long firstOffset;
+        /** {@code ctx.nowMs} for handlers other than {@code MESSAGE}. */
+        public long nowMs;
+        /** The first argument of the {@code TIMER} handler. */
+        public String timerName = "";
+        /** Whether to commit even without an effect. Always set for handlers other than {@code MESSAGE}. */
+        public boolean mustCommit;
+    }
+
+    /** Appends a task whose fields the caller must set. */
+    public Task addTask() {
+        if (taskCount == tasks.size()) {
+            tasks.add(new Task());
+        }
+        return tasks.get(taskCount++);
+    }
+
+    public int getTaskCount() {
+        return taskCount;
+    }
+
+    public Task getTask(int taskIndex) {
+        return tasks.get(taskIndex);
+    }
+
+    public void clear() {
+        unloads.clear();
+        loads.clear();
+        records.truncate(0);
+        results.clear();
+        taskCount = 0;
+    }
+}

@@ -1,0 +1,14 @@
+package io.postrider.core.log;
+
+import java.nio.ByteBuffer;
+
+/** Provides memory for retained messages. Pages are not durable: the log and snapshots restore their content. */
+public interface PageAllocator {
+    /** Returns the size of an ordinary page, at most 1 MiB. Larger pages hold one large message each. */
+    int getPageBytes();
+
+    /** Returns a little-endian buffer of at least {@code byteCount} bytes, backed by a file above the memory budget. */
+    ByteBuffer allocatePage(int byteCount);
+
+    void releasePage(ByteBuffer page);
+}

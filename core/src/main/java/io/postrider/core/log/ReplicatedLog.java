@@ -1,0 +1,26 @@
+package io.postrider.core.log;
+
+import io.postrider.protocol.codec.Slice;
+import org.jspecify.annotations.Nullable;
+
+/** A state machine's view of its consensus group. All calls and callbacks happen on the shard's event loop. */
+public interface ReplicatedLog {
+    /**
+     * Appends an entry. Call it only between {@code onLeadershipAcquired} and {@code onLeadershipLost}. Entries apply
+     * in the order of their proposal, after fsync on a quorum, unless leadership is lost first. Proposals of one loop
+     * iteration share a frame and an fsync.
+     */
+    void propose(Slice entry, @Nullable Object attachment);
+
+    /**
+     * Runs {@code callback} once a quorum has confirmed, after this call, that this replica leads, and everything
+     * committed before the call is applied. The callback is dropped if leadership is lost first.
+     */
+    void confirmLeadership(Runnable callback);
+
+    /** Returns the size of the entries that are proposed and not yet applied. */
+    long getPendingBytes();
+
+    /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
+    boolean isDiskFull();
+}

@@ -1,0 +1,21 @@
+package io.postrider.core.log;
+
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import java.util.function.Consumer;
+
+/** One replica of the catalog, a directory shard or a data shard. */
+public interface ShardService extends StateMachine {
+    /** Called once, before any other method. */
+    void start(ReplicatedLog log);
+
+    /**
+     * Handles a request on the leader, after checking that {@code role} may make it. When leadership is lost, the host
+     * answers all open requests with {@code NotLeader} and ignores later calls of their responders.
+     */
+    void onRequest(Request request, Role role, Consumer<Response> responder);
+
+    /** Releases all resources. The replica is not the leader. */
+    void close();
+}

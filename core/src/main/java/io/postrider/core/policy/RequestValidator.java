@@ -1,0 +1,80 @@
+package io.postrider.core.policy;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks names and handler groups before they reach a log. Each method returns null for valid input. */
+public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
+    public @Nullable Failure validateName(String kind, String name) {
+        if (name.isEmpty()) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, kind + " name is empty");
+        }
+        return validateSize(
+                kind + " name", name.getBytes(StandardCharsets.UTF_8).length, "maxNameBytes", limits.maxNameBytes());
+    }
+
+    public @Nullable Failure validateMailboxName(String name) {
+        Failure failure = validateName("mailbox", name);
+        if (failure == null && name.contains("*")) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT, "mailbox name '" + name + "' contains the glob character '*'");
+        }
+        return failure;
+    }
+
+    public @Nullable Failure validateController(@Nullable String source) {
+        return source == null ? null : validateMessageSize("controller source", source.length());
+    }
+
+    public @Nullable Failure validateGroups(List<GroupSpec> groups) {
+        Set<String> names = new HashSet<>();
+        for (GroupSpec group : groups) {
+            Failure failure = names.add(group.name())
+                    ? validateGroup(group)
+                    : new Failure(ErrorCode.INVALID_ARGUMENT, "group '" + group.name() + "' is listed twice");
+            if (failure != null) {
+                return failure;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Failure validateMessageSize(String subject, long byteCount) {
+        return validateSize(subject, byteCount, "maxMessageBytes", limits.maxMessageBytes());
+    }
+
+    private @Nullable Failure validateGroup(GroupSpec group) {
+        if (group.code().language() != GroupCode.Language.JAVASCRIPT && !allowJavaHandlers) {
+            return new Failure(
+                    ErrorCode.UNAUTHORIZED,
+                    "group '" + group.name()
+                            + "' is Java code, and the cluster was created without --allow-java-handlers");
+        }
+        if (group.timeoutMs() < 0) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "timeoutMs " + group.timeoutMs() + " is negative");
+        }
+        byte[] params = group.params();
+        Failure failure = validateName("group", group.name());
+        return failure != null
+                ? failure
+                : validateMessageSize(
+                        "code and params of group '" + group.name() + "'",
+                        (long) group.code().content().length + (params == null ? 0 : params.length));
+    }
+
+    private static @Nullable Failure validateSize(String subject, long byteCount, String limitName, long limit) {
+        return byteCount <= limit
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        subject + " has " + byteCount + " bytes; " + limitName + " is " + limit);
+    }
+}

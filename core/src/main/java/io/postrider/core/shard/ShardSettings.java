@@ -1,0 +1,13 @@
+package io.postrider.core.shard;
+
+/**
+ * Tuning values of a data shard's leader. None affects the replicated state, so replicas may differ in them.
+ *
+ * @param commitAgeMs the longest time for which a handler run without effects stays uncommitted
+ * @param commitEventCount the largest number of such runs of one group
+ * @param chunkBytes the size of the chunks of moves and snapshots
+ * @param sweepPeriodMs the time in which expiry counters advance by one minute
+ */
+public record ShardSettings(int commitAgeMs, int commitEventCount, int chunkBytes, int sweepPeriodMs) {
+    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000);
+}

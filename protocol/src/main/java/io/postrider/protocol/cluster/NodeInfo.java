@@ -1,0 +1,21 @@
+package io.postrider.protocol.cluster;
+
+import java.util.HexFormat;
+
+/**
+ * The identity, address and labels of a node.
+ *
+ * @param id a positive random number below 2^48, chosen when the data directory is created
+ * @param loopCount the number of event loops, fixed when the data directory is created
+ */
+public record NodeInfo(long id, String host, int port, int loopCount, String region, String site, String machine) {
+    /** Returns the index of the event loop that hosts this node's replica of {@code shardId}. */
+    public int getLoopIndex(int shardId) {
+        return Math.floorMod(shardId, loopCount);
+    }
+
+    /** Returns the id as users see it. */
+    public String getName() {
+        return "node-" + HexFormat.of().toHexDigits(id, 12);
+    }
+}

@@ -1,0 +1,23 @@
+package io.postrider.protocol.cluster;
+
+import io.postrider.protocol.model.Limits;
+import java.util.List;
+
+/**
+ * The nodes and shards that changed after some catalog version, up to {@code version}.
+ *
+ * @param shards includes the catalog and the directory shards
+ */
+public record Topology(long version, Limits limits, List<NodeEntry> nodes, List<ShardEntry> shards) {
+    /** The administrative state of a node. The catalog does not know whether a node is up. */
+    public enum NodeState {
+        ACTIVE,
+        DRAINING,
+        RETIRED
+    }
+
+    public record NodeEntry(NodeInfo info, NodeState state) {}
+
+    /** A shard, whose leadership returns to {@code preferredLeaderId} whenever that node is a current voter. */
+    public record ShardEntry(Membership membership, long preferredLeaderId) {}
+}

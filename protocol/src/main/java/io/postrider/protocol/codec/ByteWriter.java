@@ -1,0 +1,106 @@
+package io.postrider.protocol.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growable output buffer. Variable-length integers are unsigned LEB128. */
+public final class ByteWriter {
+    private byte[] array;
+    private int size;
+
+    public ByteWriter() {
+        this(128);
+    }
+
+    public ByteWriter(int capacity) {
+        array = new byte[capacity];
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    /** Returns the backing array, which the next write may replace. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
+    /** Appends {@code length} bytes of unspecified content and returns their position. */
+    public int reserve(int length) {
+        int position = size;
+        if (length > array.length - position) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(position, length), array.length * 2));
+        }
+        size = position + length;
+        return position;
+    }
+
+    public void writeByte(int value) {
+        int position = reserve(1);
+        array[position] = (byte) value;
+    }
+
+    public void writeBoolean(boolean value) {
+        writeByte(value ? 1 : 0);
+    }
+
+    public void writeInt(int value) {
+        int position = reserve(4);
+        LittleEndian.putInt(array, position, value);
+    }
+
+    public void writeLong(long value) {
+        int position = reserve(8);
+        LittleEndian.putLong(array, position, value);
+    }
+
+    public void writeDouble(double value) {
+        writeLong(Double.doubleToRawLongBits(value));
+    }
+
+    public void writeVarInt(int value) {
+        writeVarLong(Integer.toUnsignedLong(value));
+    }
+
+    public void writeVarLong(long value) {
+        long remaining = value;
+        while ((remaining & ~0x7fL) != 0) {
+            writeByte((int) remaining | 0x80);
+            remaining >>>= 7;
+        }
+        writeByte((int) remaining);
+    }
+
+    /** Writes bytes without a length prefix. */
+    public void writeRaw(byte[] source, int offset, int length) {
+        int position = reserve(length);
+        System.arraycopy(source, offset, array, position, length);
+    }
+
+    public void writeBytes(byte[] value) {
+        writeVarInt(value.length);
+        writeRaw(value, 0, value.length);
+    }
+
+    public void writeSlice(Slice value) {
+        writeVarInt(value.length());
+        writeRaw(value.array(), value.offset(), value.length());
+    }
+
+    public void writeString(String value) {
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the content without copying it. The writer must not be truncated afterwards. */
+    public Slice toSlice() {
+        return new Slice(array, 0, size);
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, size);
+    }
+}

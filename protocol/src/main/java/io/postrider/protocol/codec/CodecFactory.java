@@ -1,0 +1,209 @@
+package io.postrider.protocol.codec;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives codecs from type declarations, which must not be recursive.
+ *
+ * <p>A record is its components in order. An enum is its ordinal. A list has a count prefix and a nullable value a
+ * presence byte. A member of a sealed interface starts with the hash code of its simple name. Renaming such a member,
+ * or reordering components or constants, therefore changes the wire and disk formats.
+ */
+final class CodecFactory {
+    private static final Map<Class<?>, Codec<Object>> SCALARS = Map.of(
+            boolean.class, combine((writer, value) -> writer.writeBoolean((Boolean) value), ByteReader::readBoolean),
+            int.class, combine((writer, value) -> writer.writeVarInt((Integer) value), ByteReader::readVarInt),
+            long.class, combine((writer, value) -> writer.writeVarLong((Long) value), ByteReader::readVarLong),
+            double.class, combine((writer, value) -> writer.writeDouble((Double) value), ByteReader::readDouble),
+            String.class, combine((writer, value) -> writer.writeString((String) value), ByteReader::readString),
+            byte[].class, combine((writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes),
+            Slice.class, combine((writer, value) -> writer.writeSlice((Slice) value), ByteReader::readSlice));
+
+    private CodecFactory() {}
+
+    static Codec<Object> createCodec(Class<?> type) {
+        Codec<Object> scalar = SCALARS.get(MethodType.methodType(type).unwrap().returnType());
+        if (scalar != null) {
+            return scalar;
+        }
+        if (type.isEnum()) {
+            return createEnumCodec(type);
+        }
+        if (type.isSealed()) {
+            return createUnionCodec(type);
+        }
+        if (!type.isRecord()) {
+            throw new IllegalArgumentException("no codec for " + type.getName());
+        }
+        try {
+            return new RecordCodec(type);
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalArgumentException("cannot access record " + type.getName(), exception);
+        }
+    }
+
+    @SuppressWarnings("NullAway") // Only components declared @Nullable receive null.
+    private static Codec<Object> createComponentCodec(AnnotatedType type) {
+        Codec<Object> codec = type instanceof AnnotatedParameterizedType list
+                ? createListCodec(createComponentCodec(list.getAnnotatedActualTypeArguments()[0]))
+                : createCodec((Class<?>) type.getType());
+        if (!type.isAnnotationPresent(Nullable.class)) {
+            return codec;
+        }
+        return combine(
+                (writer, value) -> {
+                    writer.writeBoolean(value != null);
+                    if (value != null) {
+                        codec.write(writer, value);
+                    }
+                },
+                reader -> reader.readBoolean() ? codec.read(reader) : null);
+    }
+
+    private static Codec<Object> createListCodec(Codec<Object> elementCodec) {
+        return combine(
+                (writer, value) -> {
+                    List<?> list = (List<?>) value;
+                    writer.writeVarInt(list.size());
+                    for (Object element : list) {
+                        elementCodec.write(writer, element);
+                    }
+                },
+                reader -> {
+                    int count = reader.readCount();
+                    List<Object> list = new ArrayList<>(Math.min(count, 4096));
+                    for (int index = 0; index < count; index++) {
+                        list.add(elementCodec.read(reader));
+                    }
+                    return list;
+                });
+    }
+
+    private static Codec<Object> createEnumCodec(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        return combine((writer, value) -> writer.writeByte(((Enum<?>) value).ordinal()), reader -> {
+            int ordinal = reader.readByte();
+            if (ordinal >= constants.length) {
+                throw new MalformedDataException("unknown " + type.getSimpleName() + " ordinal " + ordinal);
+            }
+            return constants[ordinal];
+        });
+    }
+
+    private static Codec<Object> createUnionCodec(Class<?> type) {
+        Int2ObjectOpenHashMap<Codec<Object>> codecsByTag = new Int2ObjectOpenHashMap<>();
+        for (Class<?> member : listMembers(type)) {
+            if (codecsByTag.put(member.getSimpleName().hashCode(), createCodec(member)) != null) {
+                throw new IllegalArgumentException("duplicate tag for " + member.getName());
+            }
+        }
+        return combine(
+                (writer, value) -> {
+                    int tag = value.getClass().getSimpleName().hashCode();
+                    writer.writeInt(tag);
+                    codecsByTag.get(tag).write(writer, value);
+                },
+                reader -> {
+                    int tag = reader.readInt();
+                    Codec<Object> codec = codecsByTag.get(tag);
+                    if (codec == null) {
+                        throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
+                    }
+                    return codec.read(reader);
+                });
+    }
+
+    private static Set<Class<?>> listMembers(Class<?> type) {
+        if (!type.isSealed()) {
+            return Set.of(type);
+        }
+        Set<Class<?>> members = new LinkedHashSet<>();
+        for (Class<?> subclass : type.getPermittedSubclasses()) {
+            members.addAll(listMembers(subclass));
+        }
+        return members;
+    }
+
+    private static Codec<Object> combine(BiConsumer<ByteWriter, Object> encoder, Function<ByteReader, Object> decoder) {
+        return new Codec<>() {
+            @Override
+            public void write(ByteWriter writer, Object value) {
+                encoder.accept(writer, value);
+            }
+
+            @Override
+            public Object read(ByteReader reader) {
+                return decoder.apply(reader);
+            }
+        };
+    }
+
+    private static final class RecordCodec implements Codec<Object> {
+        private final String name;
+        private final List<Codec<Object>> codecs = new ArrayList<>();
+        private final List<MethodHandle> accessors = new ArrayList<>();
+        private final MethodHandle constructor;
+
+        RecordCodec(Class<?> type) throws ReflectiveOperationException {
+            name = type.getSimpleName();
+            List<Class<?>> types = new ArrayList<>();
+            for (RecordComponent component : type.getRecordComponents()) {
+                Method accessor = component.getAccessor();
+                accessor.setAccessible(true);
+                accessors.add(MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1)));
+                codecs.add(createComponentCodec(component.getAnnotatedType()));
+                types.add(component.getType());
+            }
+            Constructor<?> canonical = type.getDeclaredConstructor(types.toArray(new Class<?>[0]));
+            canonical.setAccessible(true);
+            constructor = MethodHandles.lookup()
+                    .unreflectConstructor(canonical)
+                    .asType(MethodType.genericMethodType(types.size()))
+                    .asSpreader(Object[].class, types.size());
+        }
+
+        @Override
+        public void write(ByteWriter writer, Object value) {
+            for (int index = 0; index < codecs.size(); index++) {
+                Object component;
+                try {
+                    component = (Object) accessors.get(index).invokeExact(value);
+                } catch (Throwable exception) {
+                    throw new IllegalStateException("cannot read component " + index + " of " + name, exception);
+                }
+                codecs.get(index).write(writer, component);
+            }
+        }
+
+        @Override
+        public Object read(ByteReader reader) {
+            Object[] components = new Object[codecs.size()];
+            for (int index = 0; index < components.length; index++) {
+                components[index] = codecs.get(index).read(reader);
+            }
+            try {
+                return (Object) constructor.invokeExact(components);
+            } catch (Error error) {
+                throw error;
+            } catch (Throwable exception) {
+                throw new MalformedDataException("invalid " + name + ": " + exception.getMessage(), exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.postrider.protocol.model;
+
+/** Why a call failed. New constants go last, because the ordinal is encoded. */
+public enum ErrorCode {
+    INVALID_ARGUMENT(false),
+    LIMIT_EXCEEDED(false),
+    UNAUTHORIZED(false),
+    MAILBOX_NOT_FOUND(false),
+    GROUP_NOT_FOUND(false),
+    GROUP_CONFLICT(false),
+    GROUP_SUSPENDED(false),
+    SUBSCRIPTION_NOT_FOUND(false),
+    SENDER_FENCED(false),
+    SENDER_EXPIRED(false),
+    VETOED(false),
+    NO_MATCH(false),
+    NO_LIVE_NODE(true),
+    MOVE_ABORTED(true),
+    BACKLOG_FULL(true),
+    DISK_FULL(true),
+    UNAVAILABLE(true),
+    TIMEOUT(true),
+    CANCELLED(false),
+    INTERNAL(false);
+
+    private final boolean retryable;
+
+    ErrorCode(boolean retryable) {
+        this.retryable = retryable;
+    }
+
+    public boolean isRetryable() {
+        return retryable;
+    }
+}

@@ -1,0 +1,46 @@
+package io.postrider.protocol.model;
+
+import java.util.List;
+
+/**
+ * The state of a data shard as its leader sees it. Totals count from the start of this replica's process.
+ *
+ * @param problems up to 100 of the mailboxes that make the cluster unhealthy
+ * @param moves up to 100 of the moves in progress
+ */
+public record ShardReport(
+        int shardId,
+        long leaderId,
+        int mailboxCount,
+        long backlogBytes,
+        int suspendedGroupCount,
+        long deadLetterCount,
+        int moveCount,
+        Totals totals,
+        List<Problem> problems,
+        List<Move> moves,
+        List<HotMailbox> hottest) {
+    /** Work done as the leader. */
+    public record Totals(
+            long acceptedMessages,
+            long acceptedBytes,
+            long handlerRuns,
+            long commits,
+            long handlerFailures,
+            long completedMoves) {}
+
+    public record Problem(Kind kind, String mailbox, String group, String detail) {
+        /** Why a mailbox needs attention. */
+        public enum Kind {
+            SUSPENDED_GROUP,
+            DEAD_LETTERS,
+            STALLED_MOVE,
+            BACKLOG_NEAR_LIMIT
+        }
+    }
+
+    public record Move(String mailbox, int destinationShardId, String phase, long ageMs) {}
+
+    /** A rate estimated from samples of the last seconds. */
+    public record HotMailbox(String mailbox, double messagesPerSecond) {}
+}

@@ -1,0 +1,30 @@
+package io.postrider.protocol.model;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Where a mailbox should run: any live node that matches all non-null components. */
+public record Target(
+        @Nullable String site,
+        @Nullable String machine,
+        @Nullable String node) {
+    public static final Target ANY = new Target(null, null, null);
+
+    public static Target ofSite(String site) {
+        return new Target(site, null, null);
+    }
+
+    public static Target ofMachine(String machine) {
+        return new Target(null, machine, null);
+    }
+
+    public static Target ofNode(String node) {
+        return new Target(null, null, node);
+    }
+
+    public boolean matchesNode(NodeInfo info) {
+        return (site == null || site.equals(info.site()))
+                && (machine == null || machine.equals(info.machine()))
+                && (node == null || node.equals(info.getName()));
+    }
+}

@@ -1,0 +1,66 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard leader needs from the rest of the cluster. Clients use the same implementation.
+ *
+ * <p>Each call is retried through failovers and moves, without a deadline, until it is answered or cancelled. Callbacks
+ * run later on the caller's event loop, never inside the call.
+ */
+public interface ClusterAccess {
+    /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
+    Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
+
+    /**
+     * Runs {@code operation} wherever {@code mailbox} is, batched with other operations.
+     *
+     * @param mailboxId the required id, or 0 for whichever mailbox has the name; a mismatch is {@code MAILBOX_NOT_FOUND}
+     */
+    Cancellable execute(
+            String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback);
+
+    /** Chooses a shard for {@code target} and runs a {@code Move} operation. */
+    Cancellable moveMailbox(String mailbox, Target target, RequestId requestId, OperationCallback callback);
+
+    /** Chooses a shard for the target and creates the mailbox. Reports null on success. */
+    Cancellable createMailbox(MailboxSpec spec, Consumer<@Nullable Failure> callback);
+
+    /** Continues a channel that is already open. The first message passed to it gets {@code nextSequence}. */
+    OutboundChannel resumeChannel(
+            String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener);
+
+    /** Receives a final result, which is never {@code Pending} or {@code NotHere}. */
+    interface OperationCallback {
+        /** {@code mailboxId} is the mailbox that answered, or 0 if none was found. */
+        void onResult(long mailboxId, OperationResult result);
+    }
+
+    /** The sending end of a channel. The caller bounds its unacknowledged bytes. Cancelling it sends nothing. */
+    interface OutboundChannel extends Cancellable {
+        void send(byte[] body);
+    }
+
+    /** Observes an {@link OutboundChannel}. */
+    interface ChannelListener {
+        /** All messages up to {@code sequence} are saved. */
+        void onAcknowledged(long sequence);
+
+        /**
+         * The channel or its mailbox no longer exists. No callback follows.
+         *
+         * @param inDoubt whether an unacknowledged message may have been saved by an attempt that got no answer
+         */
+        void onFailed(Failure failure, boolean inDoubt);
+    }
+}

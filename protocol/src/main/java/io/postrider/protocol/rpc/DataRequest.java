@@ -1,0 +1,73 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.RequestId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requests to a data shard. */
+public sealed interface DataRequest extends Request {
+    /**
+     * Messages for any number of channels and mailboxes, answered with {@code Appended} after they apply. An overloaded
+     * leader delays the answer, so a sender must bound its unanswered bytes per shard.
+     *
+     * @param runs consecutive runs in the {@link MessageRun} layout
+     */
+    record Append(Slice runs) implements DataRequest {}
+
+    /**
+     * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time
+     * while an item waits, and then reports that item as {@code Pending}.
+     */
+    record Execute(List<OperationGroup> groups) implements DataRequest {}
+
+    /** Answered with {@code Reported}. */
+    record GetReport() implements DataRequest {}
+
+    /**
+     * Nodes only. Creates the mailboxes whose ids exceed all that this directory shard installed here before. The
+     * request must therefore list, in id order, a prefix of the directory shard's unconfirmed creations for this shard.
+     */
+    record Install(int directoryShardId, List<Installation> installations) implements DataRequest {}
+
+    /** Nodes only. Step 2 of a move, answered with {@code Reserved} or a refusal. */
+    record Reserve(
+            long mailboxId,
+            long moveId,
+            String name,
+            int sourceShardId,
+            NodeInfo sourceNode,
+            List<GroupSpec> groups,
+            @Nullable String controller,
+            Slice sampleRecords)
+            implements DataRequest {}
+
+    /**
+     * Nodes only. Steps 3 and 5 of a move, answered with {@code Copied}. Chunk 0 of a higher {@code streamId} restarts
+     * the copy, and the last chunk is sent only after the mailbox has departed.
+     */
+    record CopyChunk(long mailboxId, long reservationId, long streamId, int chunkIndex, boolean last, Slice parts)
+            implements DataRequest {}
+
+    /** Nodes only. Asks the source whether a reservation can still be used; answered with {@code MoveState}. */
+    record QueryMove(long mailboxId, long moveId, long reservationId) implements DataRequest {}
+
+    /** Items that share an operation, which is then encoded once. */
+    record OperationGroup(Operation operation, List<Item> items) {}
+
+    /**
+     * One mailbox of an {@link OperationGroup}.
+     *
+     * @param resumeToken 0 at first, and afterwards the token of the latest {@code Pending} result, on any shard
+     */
+    record Item(long mailboxId, RequestId requestId, long resumeToken) {}
+
+    record Installation(
+            List<NamedId> mailboxes,
+            List<GroupSpec> groups,
+            @Nullable String controller) {}
+
+    record NamedId(String name, long mailboxId) {}
+}

@@ -1,0 +1,53 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.ShardReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers to {@link DataRequest}. */
+public sealed interface DataResponse extends Response {
+    /** Every run that is not listed is saved in full. */
+    record Appended(List<RunRefusal> refusals) implements DataResponse {}
+
+    /** One result for each item, in the order of the request. */
+    record Executed(List<OperationResult> results) implements DataResponse {}
+
+    record Reported(ShardReport report) implements DataResponse {}
+
+    record Reserved(long reservationId) implements DataResponse {}
+
+    /** The index of the next chunk that the stream needs, or -1 if the reservation no longer exists. */
+    record Copied(int nextChunkIndex) implements DataResponse {}
+
+    record MoveState(boolean active) implements DataResponse {}
+
+    /**
+     * A run that was not saved in full.
+     *
+     * @param lastSequence the messages up to this number are saved; 0 says nothing
+     * @param hint for {@code NOT_HERE}, where the mailbox went
+     */
+    record RunRefusal(
+            int runIndex,
+            Reason reason,
+            long lastSequence,
+            @Nullable MailboxLocation hint) {}
+
+    /** Why a run was refused. */
+    enum Reason {
+        /** An earlier message is missing: send again from {@code lastSequence + 1}. */
+        SEQUENCE_GAP,
+        NOT_HERE,
+        /** The mailbox is reserved here. A {@code Locate} operation is answered as soon as it arrives. */
+        NOT_ARRIVED,
+        /** The channel was closed, fenced or expired. */
+        UNKNOWN_CHANNEL,
+        /** The mailbox is being deleted and accepts no new message. */
+        DELETING,
+        BACKLOG_FULL,
+        DISK_FULL,
+        /** The mailbox accepts again after a few milliseconds. */
+        THROTTLED
+    }
+}

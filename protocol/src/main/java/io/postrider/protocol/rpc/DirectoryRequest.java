@@ -1,0 +1,35 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxLocation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requests to a directory shard. Every name must hash to the addressed shard. */
+public sealed interface DirectoryRequest extends Request {
+    /** A linearizable read, answered with {@code Locations}. */
+    record LookUp(List<String> names) implements DirectoryRequest {}
+
+    /** Answered with {@code Names}: a page of the matches after {@code afterName}, in {@code String} order. */
+    record ListNames(String glob, String afterName) implements DirectoryRequest {}
+
+    /**
+     * Answered with {@code Locations} once each mailbox serves or has been refused. An existing name is left unchanged.
+     *
+     * @param groups attached to each new mailbox as it is created
+     */
+    record Create(
+            List<NewMailbox> mailboxes,
+            List<GroupSpec> groups,
+            @Nullable String controller) implements DirectoryRequest {}
+
+    /** Answered with a {@code Generation} above all earlier ones. */
+    record AllocateGeneration() implements DirectoryRequest {}
+
+    /** Nodes only. Raises the epochs of moved mailboxes, and removes deleted ones, where the mailbox id matches. */
+    record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryRequest {}
+
+    record NewMailbox(String name, int shardId) {}
+
+    record NamedLocation(String name, MailboxLocation location) {}
+}

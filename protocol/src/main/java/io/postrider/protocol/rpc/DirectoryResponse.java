@@ -1,0 +1,22 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.model.MailboxLocation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers to {@link DirectoryRequest}. */
+public sealed interface DirectoryResponse extends Response {
+    /** One result for each requested name, in order. */
+    record Locations(List<NameResult> results) implements DirectoryResponse {}
+
+    /** A page, possibly empty, and the {@code afterName} of the next one, or null after the last. */
+    record Names(
+            List<DirectoryRequest.NamedLocation> entries,
+            @Nullable String nextAfterName) implements DirectoryResponse {}
+
+    record Generation(long generation) implements DirectoryResponse {}
+
+    /** Exactly one component is non-null. */
+    record NameResult(
+            @Nullable MailboxLocation location, @Nullable Failure failure) {}
+}

@@ -1,0 +1,21 @@
+package io.postrider.protocol.rpc;
+
+/**
+ * The layout of consecutive messages of one channel in an append request.
+ *
+ * <p>The header is followed, for each message, by an int32 body length and the encoded body.
+ */
+public final class MessageRun {
+    /** Position of the int64 mailbox id. */
+    public static final int MAILBOX_ID = 0;
+    /** Position of the int64 sequence number of the first message. */
+    public static final int FIRST_SEQUENCE = 8;
+    /** Position of the int32 channel id. */
+    public static final int CHANNEL_ID = 16;
+    /** Position of the positive int32 message count. */
+    public static final int MESSAGE_COUNT = 20;
+
+    public static final int HEADER_BYTES = 24;
+
+    private MessageRun() {}
+}

@@ -1,0 +1,88 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.SenderIdentity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation on one mailbox. The result is {@code Completed} unless another is named, or else {@code Pending},
+ * {@code NotHere} or a {@code Failure}. Reads are linearizable.
+ */
+public sealed interface Operation {
+    /** An operation that needs a {@code RequestId}. All others take {@code RequestId.NONE}. */
+    sealed interface Deduplicated extends Operation {}
+
+    /** An operation that changes nothing. */
+    sealed interface Read extends Operation {}
+
+    /** Returns {@code ChannelState}. Opening the same identity again returns the same channel. */
+    record OpenChannel(SenderIdentity sender) implements Operation {}
+
+    record CloseChannel(int channelId) implements Operation {}
+
+    /** Returns the {@code ChannelState} of any generation of the sender, with zeros if there is none. */
+    record GetChannel(SenderIdentity sender) implements Read {}
+
+    /** Returns {@code Located}, and waits for a mailbox that is about to arrive. */
+    record Locate() implements Read {}
+
+    /** Returns {@code Described}. */
+    record Describe() implements Read {}
+
+    record AttachGroups(List<GroupSpec> groups) implements Deduplicated {}
+
+    record ReplaceGroup(GroupSpec group) implements Deduplicated {}
+
+    /** Returns {@code Detached}, or without {@code awaitResult} possibly {@code Completed} once it is accepted. */
+    record DetachGroup(String group, boolean force, boolean awaitResult) implements Deduplicated {}
+
+    record ResumeGroup(String group, boolean skip) implements Deduplicated {}
+
+    /**
+     * Returns {@code Located} once the mailbox serves on one of {@code acceptableShardIds}. If it is on none of them
+     * when this move's turn comes, it moves to {@code destinationShardId}.
+     */
+    record Move(int destinationShardId, List<Integer> acceptableShardIds) implements Deduplicated {}
+
+    /**
+     * With {@code awaitResult}, stays {@code Pending} until the name is free. It then returns {@code NotHere}, and the
+     * directory no longer maps the name to this mailbox id.
+     */
+    record Delete(boolean force, boolean awaitResult) implements Operation {}
+
+    record SetController(@Nullable String source) implements Deduplicated {}
+
+    /** Returns {@code BriefcaseValue}. */
+    record GetBriefcase(String group) implements Read {}
+
+    /** Returns {@code Handled} once every group is suspended or has committed what was accepted, and its effects are done. */
+    record WaitUntilHandled() implements Read {}
+
+    /**
+     * Returns {@code Messages} without records, whose {@code nextOffset} is the durable cursor.
+     *
+     * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes
+     */
+    record OpenSubscription(String name, boolean temporary) implements Deduplicated {}
+
+    /**
+     * Returns {@code Messages} from {@code fromOffset}, or from the cursor if that is higher. It is {@code Pending}
+     * while there is none. One message may exceed {@code maxBytes}.
+     */
+    record Poll(String name, long fromOffset, int maxBytes) implements Read {}
+
+    /** Cumulative and inclusive. */
+    record Acknowledge(String name, long offset) implements Operation {}
+
+    record DeleteSubscription(String name) implements Deduplicated {}
+
+    /** Returns {@code DeadLetters}: a page with ids above {@code afterId}, which is empty after the last. */
+    record ListDeadLetters(long afterId) implements Read {}
+
+    /** Returns {@code Counted}. */
+    record DeleteDeadLetters() implements Deduplicated {}
+
+    /** Returns the retained {@code LogLines} with ids above {@code afterId}; {@code Pending} while there is none. */
+    record ReadLog(long afterId) implements Read {}
+}

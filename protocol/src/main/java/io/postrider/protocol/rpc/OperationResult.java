@@ -1,0 +1,71 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.MailboxLocation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of an {@link Operation} on one mailbox. */
+public sealed interface OperationResult
+        permits Failure,
+                OperationResult.Completed,
+                OperationResult.Pending,
+                OperationResult.NotHere,
+                OperationResult.ChannelState,
+                OperationResult.Located,
+                OperationResult.Described,
+                OperationResult.Detached,
+                OperationResult.BriefcaseValue,
+                OperationResult.Handled,
+                OperationResult.Messages,
+                OperationResult.DeadLetters,
+                OperationResult.Counted,
+                OperationResult.LogLines {
+    Completed COMPLETED = new Completed();
+
+    record Completed() implements OperationResult {}
+
+    /**
+     * Not finished: send the item again at once, with the same request id and this token.
+     *
+     * @param progress changes while the operation advances, which restarts the caller's timeout
+     */
+    record Pending(long resumeToken, long progress) implements OperationResult {}
+
+    /** The shard does not host the mailbox. The operation may have applied before the mailbox left. */
+    record NotHere(@Nullable MailboxLocation hint) implements OperationResult {}
+
+    record ChannelState(int channelId, long generation, long lastSequence) implements OperationResult {}
+
+    record Located(MailboxLocation location, NodeInfo node) implements OperationResult {}
+
+    record Described(MailboxDescription description) implements OperationResult {}
+
+    /** The final briefcase, which is null if {@code createBriefcase} never succeeded. */
+    record Detached(@Nullable BriefcaseChange briefcase, long unhandledCount) implements OperationResult {}
+
+    record BriefcaseValue(BriefcaseChange briefcase) implements OperationResult {}
+
+    /**
+     * The state after a wait.
+     *
+     * @param nextOffset the offset up to which the wait extended
+     * @param destinations the mailboxes to which this one has an outbox channel, for transitive waits
+     */
+    record Handled(long nextOffset, List<MailboxDescription.Group> suspended, List<String> destinations)
+            implements OperationResult {}
+
+    /** For each message, its int64 offset and then its {@code EventRecord}. Offsets increase, with gaps. */
+    record Messages(long nextOffset, Slice records) implements OperationResult {}
+
+    record DeadLetters(List<DeadLetter> deadLetters) implements OperationResult {}
+
+    record Counted(long count) implements OperationResult {}
+
+    record LogLines(List<LogLine> lines) implements OperationResult {}
+}

@@ -1,0 +1,20 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.cluster.Membership;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Request}. Any request may be answered with a {@link Failure} or {@link NotLeader}. */
+public sealed interface Response
+        permits Response.Done, Response.NotLeader, Failure, DataResponse, DirectoryResponse, ClusterResponse {
+    Done DONE = new Done();
+
+    record Done() implements Response {}
+
+    /**
+     * This node does not lead the shard now. A request that it had already proposed may still apply.
+     *
+     * @param leaderId the leader's node id, or 0 if unknown
+     * @param membership the newest membership that this node knows
+     */
+    record NotLeader(long leaderId, @Nullable Membership membership) implements Response {}
+}

@@ -1,0 +1,20 @@
+package io.postrider.protocol.runtime;
+
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The thread, clocks and randomness of protocol logic. Only {@link #execute} may be called from other threads. */
+public interface EventLoop {
+    /** Returns monotonic time. */
+    long getNanoTime();
+
+    /** Returns time since the Unix epoch, which may jump in either direction. */
+    long getWallClockMs();
+
+    RandomGenerator getRandom();
+
+    /** Runs {@code task} after the tasks already queued and the frames already read, which makes it a batching point. */
+    void execute(Runnable task);
+
+    Cancellable schedule(long delay, TimeUnit unit, Runnable task);
+}

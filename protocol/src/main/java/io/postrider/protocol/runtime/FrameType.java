@@ -1,0 +1,8 @@
+package io.postrider.protocol.runtime;
+
+/** Selects the receiver of a frame. */
+public enum FrameType {
+    REQUEST,
+    RESPONSE,
+    REPLICATION
+}

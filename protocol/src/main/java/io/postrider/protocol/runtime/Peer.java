@@ -1,0 +1,17 @@
+package io.postrider.protocol.runtime;
+
+import io.postrider.protocol.codec.Slice;
+
+/** A remote event loop. Frames may be lost, delayed, duplicated or reordered, but never altered. */
+public interface Peer {
+    /** Sends the concatenation of {@code parts} as one frame. Never blocks or calls back; drops the frame on failure. */
+    void send(FrameType type, Slice... parts);
+
+    /** Returns false while the send queue is above its high-water mark. Bulk senders then wait. */
+    boolean isWritable();
+
+    Role getRole();
+
+    /** Returns the remote node's id, or 0 for a client. */
+    long getNodeId();
+}

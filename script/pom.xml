@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.postrider</groupId>
+    <artifactId>postrider</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>postrider-script</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.graalvm.polyglot</groupId>
+      <artifactId>polyglot</artifactId>
+      <version>${graal.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.graalvm.polyglot</groupId>
+      <artifactId>js-community</artifactId>
+      <version>${graal.version}</version>
+      <type>pom</type>
+    </dependency>
+  </dependencies>
+</project>

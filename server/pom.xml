@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.postrider</groupId>
+    <artifactId>postrider</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>postrider-server</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-script</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
