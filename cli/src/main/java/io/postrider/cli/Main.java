@@ -1,0 +1,60 @@
+package io.postrider.cli;
+
+import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code postrider} command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+        name = "postrider",
+        description = "Replicated mailboxes that move between machines.",
+        version = "postrider 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Returns the parser, which reports each error in one line unless {@code POSTRIDER_DEBUG} is set. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, arguments) -> {
+                    CommandLine command = exception.getCommandLine();
+                    String name = command.getCommandSpec().qualifiedName();
+                    command.getErr().println("postrider: " + exception.getMessage() + " (see '" + name + " --help')");
+                    return ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((exception, command, parseResult) -> {
+                    command.getErr().println("postrider: " + describeFailure(exception));
+                    if (System.getenv("POSTRIDER_DEBUG") != null) {
+                        exception.printStackTrace(command.getErr());
+                    }
+                    return ExitCode.SOFTWARE;
+                });
+    }
+
+    private static String describeFailure(Throwable failure) {
+        Throwable cause = failure.getCause();
+        boolean wrapper = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || String.valueOf(cause).equals(failure.getMessage());
+        if (wrapper && cause != null) {
+            return describeFailure(cause);
+        }
+        // The message of a FileSystemException is often only the path.
+        String message = failure.getMessage();
+        return message == null || failure instanceof FileSystemException ? failure.toString() : message;
+    }
+}
