@@ -13,10 +13,12 @@ public record Topology(long version, Limits limits, List<NodeEntry> nodes, List<
     public enum NodeState {
         ACTIVE,
         DRAINING,
-        RETIRED
+        RETIRED,
+        /** A node with an empty disk took its address. It becomes active again if it returns. */
+        REPLACED
     }
 
-    public record NodeEntry(NodeInfo info, NodeState state) {}
+    public record NodeEntry(NodeInfo info, NodeState state, ProcessInfo process) {}
 
     /** A shard, whose leadership returns to {@code preferredLeaderId} whenever that node is a current voter. */
     public record ShardEntry(Membership membership, long preferredLeaderId) {}
