@@ -1,0 +1,222 @@
+package io.postrider.protocol.value;
+
+import io.postrider.protocol.codec.ByteWriter;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes encoded values without allocating. After {@code beginObject}, {@code beginArray}, {@code beginSet} or
+ * {@code beginMap}, the caller writes exactly the announced number of values. Not thread-safe.
+ */
+public final class ValueWriter {
+    static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
+    private final ByteWriter output;
+
+    public ValueWriter() {
+        this(new ByteWriter());
+    }
+
+    /** Creates a writer that appends to {@code output}. */
+    public ValueWriter(ByteWriter output) {
+        this.output = output;
+    }
+
+    public ByteWriter getOutput() {
+        return output;
+    }
+
+    /** Discards the content, so that the buffer can be reused. */
+    public ValueWriter reset() {
+        output.truncate(0);
+        return this;
+    }
+
+    public byte[] toByteArray() {
+        return output.toByteArray();
+    }
+
+    public ValueWriter writeNull() {
+        output.writeByte(ValueTag.NULL);
+        return this;
+    }
+
+    public ValueWriter writeBoolean(boolean value) {
+        output.writeByte(value ? ValueTag.TRUE : ValueTag.FALSE);
+        return this;
+    }
+
+    public ValueWriter writeInt(int value) {
+        if ((value & ~0x7f) == 0) {
+            output.writeByte(ValueTag.SMALL_INTEGER | value);
+        } else {
+            output.writeByte(ValueTag.INT32);
+            output.writeInt(value);
+        }
+        return this;
+    }
+
+    /** Writes a number, or a BigInt if the magnitude of {@code value} is 2^53 or more. */
+    public ValueWriter writeLong(long value) {
+        return value >= -MAX_SAFE_INTEGER && value <= MAX_SAFE_INTEGER
+                ? writeDouble((double) value)
+                : writeBigInteger(BigInteger.valueOf(value));
+    }
+
+    public ValueWriter writeDouble(double value) {
+        int integer = (int) value;
+        // Comparing bits keeps negative zero a float64.
+        if (Double.doubleToRawLongBits(integer) == Double.doubleToRawLongBits(value)) {
+            return writeInt(integer);
+        }
+        output.writeByte(ValueTag.FLOAT64);
+        output.writeLong(Double.doubleToLongBits(value));
+        return this;
+    }
+
+    public ValueWriter writeBigInteger(BigInteger value) {
+        output.writeByte(ValueTag.BIGINT);
+        output.writeBytes(value.toByteArray());
+        return this;
+    }
+
+    public ValueWriter writeString(String value) {
+        int start = output.getSize();
+        int length = value.length();
+        writeHeader(ValueTag.LATIN1, length);
+        int position = output.reserve(length);
+        byte[] array = output.getArray();
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            if (character > 0xff) {
+                output.truncate(start);
+                return writeUtf16(value);
+            }
+            array[position + index] = (byte) character;
+        }
+        return this;
+    }
+
+    public ValueWriter writeBytes(byte[] value) {
+        return writeBytes(value, 0, value.length);
+    }
+
+    public ValueWriter writeBytes(byte[] array, int offset, int length) {
+        writeHeader(ValueTag.BYTES, length);
+        output.writeRaw(array, offset, length);
+        return this;
+    }
+
+    public ValueWriter writeDate(double epochMs) {
+        output.writeByte(ValueTag.DATE);
+        output.writeLong(Double.doubleToLongBits(epochMs));
+        return this;
+    }
+
+    /** Starts a plain object. One value per key must follow, in the order of the keys. */
+    public ValueWriter beginObject(ObjectShape shape) {
+        output.writeByte(ValueTag.OBJECT);
+        output.writeBytes(shape.getKeyBlock());
+        return this;
+    }
+
+    public ValueWriter beginArray(int elementCount) {
+        return writeHeader(ValueTag.ARRAY, elementCount);
+    }
+
+    public ValueWriter beginSet(int elementCount) {
+        return writeHeader(ValueTag.SET, elementCount);
+    }
+
+    /** Starts a JavaScript {@code Map}. A key and a value per entry must follow. */
+    public ValueWriter beginMap(int entryCount) {
+        return writeHeader(ValueTag.MAP, entryCount);
+    }
+
+    /**
+     * Writes any of the Java types that {@link Values} lists.
+     *
+     * @throws IllegalArgumentException for any other type, and for a cycle
+     */
+    public ValueWriter writeValue(@Nullable Object value) {
+        writeNested(value, 0);
+        return this;
+    }
+
+    private void writeNested(@Nullable Object value, int depth) {
+        switch (value) {
+            case null -> writeNull();
+            case String string -> writeString(string);
+            case Integer integer -> writeInt(integer);
+            case Long integer -> writeLong(integer);
+            case BigInteger integer -> writeBigInteger(integer);
+            case Number number -> writeDouble(number.doubleValue());
+            case Boolean bool -> writeBoolean(bool);
+            case byte[] bytes -> writeBytes(bytes);
+            case Instant instant -> writeDate((double) instant.toEpochMilli());
+            default -> writeContainer(value, depth + 1);
+        }
+    }
+
+    private void writeContainer(Object value, int depth) {
+        if (depth > Values.MAX_DEPTH) {
+            throw new IllegalArgumentException("value is cyclic or its nesting depth exceeds " + Values.MAX_DEPTH);
+        }
+        switch (value) {
+            case Map<?, ?> object -> {
+                beginObject(createShape(object));
+                object.values().forEach(element -> writeNested(element, depth));
+            }
+            case Collection<?> elements -> {
+                writeHeader(elements instanceof Set ? ValueTag.SET : ValueTag.ARRAY, elements.size());
+                elements.forEach(element -> writeNested(element, depth));
+            }
+            case ValueMap map -> {
+                beginMap(map.entries().size());
+                map.entries().forEach((key, element) -> {
+                    writeNested(key, depth);
+                    writeNested(element, depth);
+                });
+            }
+            default ->
+                throw new IllegalArgumentException(
+                        "cannot encode a value of class " + value.getClass().getTypeName());
+        }
+    }
+
+    private static ObjectShape createShape(Map<?, ?> object) {
+        String[] keys = new String[object.size()];
+        int index = 0;
+        for (Object key : object.keySet()) {
+            if (!(key instanceof String string)) {
+                throw new IllegalArgumentException(
+                        "object key " + key + " is not a String; use ValueMap for other keys");
+            }
+            keys[index++] = string;
+        }
+        return ObjectShape.of(keys);
+    }
+
+    private ValueWriter writeUtf16(String value) {
+        int byteCount = Math.multiplyExact(value.length(), 2);
+        writeHeader(ValueTag.UTF16, byteCount);
+        int position = output.reserve(byteCount);
+        ByteBuffer.wrap(output.getArray(), position, byteCount)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asCharBuffer()
+                .put(value);
+        return this;
+    }
+
+    private ValueWriter writeHeader(int tag, int count) {
+        output.writeByte(tag);
+        output.writeVarInt(count);
+        return this;
+    }
+}

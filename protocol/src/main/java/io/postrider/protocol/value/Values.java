@@ -1,0 +1,94 @@
+package io.postrider.protocol.value;
+
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between Java objects and encoded values.
+ *
+ * <ul>
+ *   <li>null and undefined: null
+ *   <li>boolean, string, BigInt: Boolean, String, BigInteger
+ *   <li>number: Integer if it fits, else Long if it is a safe integer, else Double. Any Number is accepted as input,
+ *       and a Long that is not a safe integer becomes a BigInt.
+ *   <li>Uint8Array: byte[]
+ *   <li>Date: Instant, or null if it is invalid
+ *   <li>array, Set: List, Set
+ *   <li>plain object: Map with String keys
+ *   <li>Map: {@link ValueMap}
+ * </ul>
+ */
+public final class Values {
+    /** The nesting depth that no codec exceeds, whatever the cluster's {@code maxNestingDepth}. */
+    public static final int MAX_DEPTH = 256;
+
+    private Values() {}
+
+    /** Throws {@link IllegalArgumentException} for an unsupported type or a cycle. */
+    public static byte[] encode(@Nullable Object value) {
+        return new ValueWriter().writeValue(value).toByteArray();
+    }
+
+    public static @Nullable Object decode(byte[] value) {
+        return decode(Slice.of(value));
+    }
+
+    /** Throws {@link MalformedDataException} unless {@code value} is exactly one valid value. */
+    public static @Nullable Object decode(Slice value) {
+        ValueReader reader = new ValueReader().reset(value);
+        Object result = reader.readValue();
+        reader.requireEnd();
+        return result;
+    }
+
+    /** Throws {@link MalformedDataException} unless {@code value} is one valid value within {@code maxNestingDepth}. */
+    public static void validate(Slice value, int maxNestingDepth) {
+        ValueReader reader = new ValueReader().reset(value);
+        new ValueValidator(reader, maxNestingDepth).validateValue(0);
+        reader.requireEnd();
+    }
+
+    /** Throws {@link MalformedDataException} if a container at {@code depth} (1 for the outermost) is too deep. */
+    public static void checkDepth(int depth, int maxNestingDepth) {
+        if (depth > maxNestingDepth) {
+            throw new MalformedDataException(
+                    "value has a nesting depth of at least " + depth + "; maxNestingDepth is " + maxNestingDepth);
+        }
+    }
+
+    /** Returns a complete briefcase as one encoded value. */
+    public static byte[] encodeBriefcase(BriefcaseChange briefcase) {
+        if (briefcase instanceof BriefcaseChange.Whole whole) {
+            return whole.value();
+        }
+        Map<String, byte[]> fields = collectFields((BriefcaseChange.Patch) briefcase);
+        ValueWriter writer =
+                new ValueWriter().beginObject(ObjectShape.of(fields.keySet().toArray(String[]::new)));
+        for (byte[] field : fields.values()) {
+            writer.getOutput().writeRaw(field, 0, field.length);
+        }
+        return writer.toByteArray();
+    }
+
+    /** Returns the encoded top-level values of a complete briefcase, in key order. */
+    public static Map<String, byte[]> collectFields(BriefcaseChange.Patch briefcase) {
+        if (!briefcase.reset()) {
+            throw new IllegalArgumentException("briefcase is a Patch without reset, so it is not complete");
+        }
+        Map<String, byte[]> fields =
+                LinkedHashMap.newLinkedHashMap(briefcase.keys().size());
+        for (BriefcaseChange.KeyChange change : briefcase.keys()) {
+            byte[] value = change.value();
+            if (value == null) {
+                fields.remove(change.key());
+            } else {
+                fields.put(change.key(), value);
+            }
+        }
+        return fields;
+    }
+}
