@@ -1,0 +1,25 @@
+package io.postrider.replication.api;
+
+import io.postrider.core.log.StateMachine;
+import java.io.IOException;
+
+/** The owner of a loop's replicas. All calls happen on the loop. */
+public interface HostListener {
+    /**
+     * Returns an empty state machine for a replica that was found on disk, bootstrapped, or created because a leader
+     * counts this node as a member.
+     */
+    StateMachine onReplicaCreated(Replica replica);
+
+    /**
+     * The replica was removed from its shard, or is about to be created again because its data is damaged. It does not
+     * lead and has no snapshot source open, and its state machine gets no further call. A restore may be unfinished.
+     */
+    void onReplicaDeleted(Replica replica);
+
+    /** {@link Replica#getMembership} has a higher version. */
+    void onMembershipChanged(Replica replica);
+
+    /** A write or fsync failed. All replicas of the loop have stopped, and the process should exit. */
+    void onFatalError(IOException cause);
+}

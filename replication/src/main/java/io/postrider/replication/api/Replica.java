@@ -1,0 +1,49 @@
+package io.postrider.replication.api;
+
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's member of one shard. Call it on its event loop.
+ *
+ * <p>The membership and transfer methods return whether the operation started. They refuse unless this replica leads
+ * and no other such operation is in progress. A started operation can still fail, so callers poll and repeat.
+ */
+public interface Replica extends ReplicatedLog {
+    int getShardId();
+
+    /** Returns the newest membership that this replica knows to be committed. */
+    Membership getMembership();
+
+    /** Returns the presumed leader, which may be this node shortly before {@code onLeadershipAcquired}. */
+    @Nullable
+    NodeInfo getLeader();
+
+    ReplicaStatus getStatus();
+
+    /** Adds a learner. Its node creates the replica when the leader first contacts it. */
+    boolean addLearner(NodeInfo node);
+
+    /** Makes a learner a voter. Also refuses if the learner has not caught up or the shard has three voters. */
+    boolean promoteLearner(long nodeId);
+
+    /**
+     * Removes a voter or learner, whose node deletes the replica when it finds out. Also refuses to remove the leader,
+     * or a voter without which the responsive voters are no quorum.
+     */
+    boolean removeMember(long nodeId);
+
+    /** Hands leadership to a voter. Also refuses if that voter has not caught up. */
+    boolean transferLeadership(long nodeId);
+
+    /** Ends the wait for peers that do not answer the recovery query. Loses data if this disk was rolled back. */
+    void trustDisk();
+
+    /**
+     * Makes this replica the only voter, with the log that it has. Call it on one survivor only, the one with the
+     * highest last log term and index. The other replicas discard their data when they are added again.
+     */
+    void acceptDataLoss();
+}

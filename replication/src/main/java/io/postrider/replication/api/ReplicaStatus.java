@@ -1,0 +1,39 @@
+package io.postrider.replication.api;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a replica at one moment.
+ *
+ * @param waitReason why the replica is recovering or has no leader, for operators; null otherwise
+ * @param followers the other members if this replica leads, else empty
+ */
+public record ReplicaStatus(
+        ReplicaRole role,
+        long term,
+        long lastLogTerm,
+        long lastLogIndex,
+        long commitIndex,
+        long appliedIndex,
+        @Nullable String waitReason,
+        List<Follower> followers) {
+    /** A recovering replica has not yet confirmed that it has all that it may have acknowledged before. */
+    public enum ReplicaRole {
+        RECOVERING,
+        LEARNER,
+        FOLLOWER,
+        CANDIDATE,
+        LEADER
+    }
+
+    /**
+     * A leader's view of another member.
+     *
+     * @param silenceMs the time since its last response, or since this leader first addressed it
+     * @param lagEntryCount the number of committed entries that it has not applied
+     * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
+     */
+    public record Follower(NodeInfo node, boolean isVoter, long silenceMs, long lagEntryCount, boolean isCaughtUp) {}
+}

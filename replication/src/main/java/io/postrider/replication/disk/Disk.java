@@ -1,0 +1,32 @@
+package io.postrider.replication.disk;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One flat directory. All calls block, and may come from several threads. A created, renamed or deleted name survives a
+ * power loss only after {@link #syncDirectory}.
+ */
+public interface Disk {
+    /** Returns the file names in ascending order. */
+    List<String> listFiles() throws IOException;
+
+    /** Opens a file, and creates it empty if it does not exist. */
+    DiskFile openFile(String name) throws IOException;
+
+    /** Replaces {@code targetName} atomically. Open handles of both files stay valid. */
+    void renameFile(String sourceName, String targetName) throws IOException;
+
+    /** Does nothing if the file does not exist. Open handles stay valid. */
+    void deleteFile(String name) throws IOException;
+
+    void syncDirectory() throws IOException;
+
+    long getFreeBytes() throws IOException;
+
+    /** Returns the last value of {@link #writeWatermark}, or an empty array if the machine has restarted since. */
+    byte[] readWatermark() throws IOException;
+
+    /** Stores a value outside the directory, in memory that survives the process but not a restart of the machine. */
+    void writeWatermark(byte[] watermark) throws IOException;
+}
