@@ -1,0 +1,79 @@
+package io.postrider.simulator.engine;
+
+import java.util.ArrayList;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.function.Consumer;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import java.nio.charset.StandardCharsets;
+import io.postrider.simulator.environment.Violation;
+/** What the engines of all nodes share: the user code, and the record of every run. */
+public final class HandlerRuntime {
+    /** The mask of a group that defines every handler. */
+    public static final int ALL_HANDLERS = (1 << Handler.values().length) - 1;
+
+    final Scheduler scheduler;
+    HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
+    EngineFaults faults = EngineFaults.NONE;
+
+    private final List<Run> runs = new ArrayList<>();
+    private final List<Consumer<Run>> runListeners = new ArrayList<>();
+
+    public HandlerRuntime(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Returns a group that defines every handler. Its source text only distinguishes versions. */
+    public static GroupSpec defineGroup(String name, String source) {
+        return defineGroup(name, source, ALL_HANDLERS, null);
+    }
+
+    public static GroupSpec defineGroup(
+            String name, String source, int handlerMask, GroupSpec.@Nullable ErrorPolicy onError) {
+        byte[] content = source.getBytes(StandardCharsets.UTF_8);
+        return new GroupSpec(name, new GroupCode(GroupCode.Language.JAVASCRIPT, content, "", handlerMask), null, onError, 0);
+    }
+
+    public void setBehavior(HandlerBehavior behavior) {
+        this.behavior = behavior;
+    }
+
+    public void setFaults(EngineFaults faults) {
+        this.faults = faults;
+    }
+
+    /** Reports each run after it has ended, whether or not it commits. */
+    public void addRunListener(Consumer<Run> listener) {
+        runListeners.add(listener);
+    }
+
+    public List<Run> getRuns() {
+        return runs;
+    }
+
+    /** Returns the run that produced a complete briefcase, after comparing their content. */
+    public Run findProducer(BriefcaseChange stored) {
+        Briefcase briefcase = Briefcase.decode(stored);
+        Run run = runs.get(briefcase.getRunId());
+        if (!run.briefcase.hasSameContent(briefcase)) {
+            throw new Violation(Property.P3, "a briefcase differs from what " + run + " wrote");
+        }
+        return run;
+    }
+
+    Run createRun(@Nullable Run parent, Invocation invocation) {
+        Run run = new Run(runs.size(), parent, invocation, scheduler.getNowMs());
+        runs.add(run);
+        return run;
+    }
+
+    void reportRun(Run run) {
+        scheduler.trace(() -> run + " " + run.getEffects() + (run.hasFailed() ? " failed: " + run.error : ""));
+        runListeners.forEach(listener -> listener.accept(run));
+    }
+}

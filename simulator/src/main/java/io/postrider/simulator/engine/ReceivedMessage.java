@@ -1,0 +1,39 @@
+package io.postrider.simulator.engine;
+
+import java.util.Arrays;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.codec.LittleEndian;
+import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
+/** A message as a handler, subscriber or dead letter sees it. */
+public record ReceivedMessage(long offset, String sender, long sequence, long acceptedAtMs, byte[] body) {
+    /** Reads one record in the {@link EventRecord} layout, and returns null if it is another kind of event. */
+    public static @Nullable ReceivedMessage readEvent(ByteReader reader, long offset) {
+        byte[] bytes = reader.getArray();
+        int start = reader.skip(EventRecord.HEADER_BYTES);
+        int end = start + LittleEndian.getInt(bytes, start + EventRecord.LENGTH);
+        int senderStart = reader.skip(end - reader.getPosition());
+        int kindAndSenderLength = LittleEndian.getInt(bytes, start + EventRecord.KIND);
+        if ((kindAndSenderLength & 0xffff) != Handler.MESSAGE.ordinal()) {
+            return null;
+        }
+        int senderLength = kindAndSenderLength >>> 16;
+        return new ReceivedMessage(
+                offset,
+                new String(bytes, senderStart, senderLength, StandardCharsets.UTF_8),
+                LittleEndian.getLong(bytes, start + EventRecord.SEQUENCE),
+                LittleEndian.getLong(bytes, start + EventRecord.ACCEPTED_AT_MS),
+                Arrays.copyOfRange(bytes, senderStart + senderLength, end));
+    }
+
+    /** Reads one record, which must be a message. */
+    public static ReceivedMessage readMessage(ByteReader reader, long offset) {
+        ReceivedMessage message = readEvent(reader, offset);
+        if (message == null) {
+            throw new AssertionError("the event at offset " + offset + " is not a message");
+        }
+        return message;
+    }
+}

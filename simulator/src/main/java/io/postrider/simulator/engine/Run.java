@@ -1,0 +1,90 @@
+package io.postrider.simulator.engine;
+
+import java.util.ArrayList;
+import io.postrider.core.handler.Effect;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * One execution of a handler. Every execution has its own id, also when an event runs again, and writes that id to the
+ * briefcase. The runs of a group thus form a tree, of which exactly one path may ever become visible.
+ */
+public final class Run {
+    private final int id;
+    private final @Nullable Run parent;
+    private final Invocation invocation;
+    private final long startMs;
+    private final List<Effect> effects = new ArrayList<>(0);
+
+    Briefcase briefcase = Briefcase.EMPTY;
+    long durationMs;
+    int fieldBytes;
+    @Nullable String error;
+    boolean unencodable;
+
+    Run(int id, @Nullable Run parent, Invocation invocation, long startMs) {
+        this.id = id;
+        this.parent = parent;
+        this.invocation = invocation;
+        this.startMs = startMs;
+        unencodable = parent != null && parent.unencodable;
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    /** Returns the run that produced this run's briefcase, or null for {@code createBriefcase}. */
+    public @Nullable Run getParent() {
+        return parent;
+    }
+
+    public Invocation getInvocation() {
+        return invocation;
+    }
+
+    /** Returns the simulated time of the run. */
+    public long getStartMs() {
+        return startMs;
+    }
+
+    public List<Effect> getEffects() {
+        return effects;
+    }
+
+    /** Returns whether this run threw, timed out or left a briefcase that cannot be encoded. */
+    public boolean hasFailed() {
+        return error != null || unencodable;
+    }
+
+    public void emitEffect(Effect effect) {
+        effects.add(effect);
+    }
+
+    /** Makes the run throw after it has changed the briefcase and emitted its effects. */
+    public void throwError(String message) {
+        error = message;
+    }
+
+    /** Makes the run slow, so that it is preempted or, past the group's timeout, fails. */
+    public void setDurationMs(long durationMs) {
+        this.durationMs = durationMs;
+    }
+
+    /** Makes the run store a value of {@code byteCount} bytes under a random key of the briefcase. */
+    public void writeField(int byteCount) {
+        fieldBytes = byteCount;
+    }
+
+    /** Stores a value that fails the next commit. */
+    public void writeUnencodableField() {
+        unencodable = true;
+    }
+
+    @Override
+    public String toString() {
+        ReceivedMessage message = invocation.message();
+        return "run " + id + " (" + invocation.mailbox() + "/" + invocation.definition().name() + " "
+                + invocation.handler() + (message == null ? invocation.timerName() : " at offset " + message.offset())
+                + (parent == null ? "" : ", after run " + parent.id) + ")";
+    }
+}

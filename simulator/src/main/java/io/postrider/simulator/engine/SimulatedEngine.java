@@ -1,0 +1,75 @@
+package io.postrider.simulator.engine;
+
+import java.util.ArrayList;
+import io.postrider.protocol.codec.ByteReader;
+import java.util.function.Consumer;
+import io.postrider.core.handler.ControllerEvaluator;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.handler.HandlerWorker;
+import java.util.List;
+import io.postrider.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.codec.Slice;
+import java.util.concurrent.TimeUnit;
+/** Runs simulated handlers and controllers for one event loop, after random delays. */
+public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator {
+    final HandlerRuntime runtime;
+    final NodeInfo node;
+
+    private final EventLoop loop;
+    private final List<SimulatedWorker> openWorkers = new ArrayList<>();
+
+    public SimulatedEngine(HandlerRuntime runtime, EventLoop loop, NodeInfo node) {
+        this.runtime = runtime;
+        this.loop = loop;
+        this.node = node;
+    }
+
+    @Override
+    public HandlerWorker openWorker(boolean preemptive) {
+        SimulatedWorker worker = new SimulatedWorker(this, preemptive);
+        openWorkers.add(worker);
+        return worker;
+    }
+
+    void removeWorker(SimulatedWorker worker) {
+        openWorkers.remove(worker);
+    }
+
+    public int getOpenWorkerCount() {
+        return openWorkers.size();
+    }
+
+    public int countLoadedSlots() {
+        return openWorkers.stream().mapToInt(SimulatedWorker::getSlotCount).sum();
+    }
+
+    @Override
+    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+        scheduleAfterDelay(0, () -> {
+            for (ByteReader reader = new ByteReader(sampleRecords); reader.hasRemaining(); ) {
+                ReceivedMessage.readMessage(reader, -1);
+            }
+            callback.accept(runtime.behavior.findCompileError(node, definition));
+        });
+    }
+
+    /** A simulated controller refuses the hooks that its source text names. */
+    @Override
+    public void evaluate(List<Call> calls, Consumer<List<@Nullable String>> callback) {
+        scheduleAfterDelay(0, () -> {
+            List<@Nullable String> reasons = new ArrayList<>();
+            for (Call call : calls) {
+                reasons.add(call.source().contains(call.hook()) ? "the controller refuses " + call.hook() : null);
+            }
+            callback.accept(reasons);
+        });
+    }
+
+    void scheduleAfterDelay(long minimumMs, Runnable task) {
+        long delayMicros = minimumMs * 1000 + runtime.scheduler.drawLogUniform(10, runtime.faults.maxBatchMicros());
+        loop.schedule(delayMicros, TimeUnit.MICROSECONDS, task);
+    }
+}

@@ -1,0 +1,168 @@
+package io.postrider.simulator.engine;
+
+import java.util.ArrayList;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.core.handler.HandlerWorker;
+import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.postrider.simulator.environment.Scheduler;
+import java.util.Set;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+/** A worker that uses every freedom of the {@link HandlerWorker} contract, and asserts that its caller keeps it. */
+final class SimulatedWorker implements HandlerWorker {
+    private static final long TIME_SLICE_MS = 20;
+
+    private final SimulatedEngine engine;
+    private final HandlerRuntime runtime;
+    private final Scheduler scheduler;
+    private final boolean preemptive;
+    private final Int2ObjectOpenHashMap<Slot> slots = new Int2ObjectOpenHashMap<>();
+    private long batchDurationMs;
+    private boolean running;
+    private boolean closed;
+
+    SimulatedWorker(SimulatedEngine engine, boolean preemptive) {
+        this.engine = engine;
+        this.preemptive = preemptive;
+        runtime = engine.runtime;
+        scheduler = runtime.scheduler;
+    }
+
+    int getSlotCount() {
+        return slots.size();
+    }
+
+    @Override
+    public void submit(WorkBatch batch, Runnable onComplete) {
+        requireContract(!running && !closed, "submit on a worker that is running or closed");
+        running = true;
+        engine.scheduleAfterDelay(0, () -> {
+            if (closed) {
+                return;
+            }
+            runBatch(batch);
+            engine.scheduleAfterDelay(batchDurationMs, () -> {
+                running = false;
+                if (!closed || scheduler.drawChance(0.5)) {
+                    onComplete.run();
+                }
+            });
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        engine.removeWorker(this);
+    }
+
+    private void runBatch(WorkBatch batch) {
+        requireContract(batch.results.isEmpty(), "the batch already has results");
+        Set<Integer> taskSlots = new HashSet<>();
+        for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
+            requireContract(taskSlots.add(batch.getTask(taskIndex).slot), "a slot has two tasks");
+        }
+        batch.unloads.forEach((int slot) -> slots.remove(slot));
+        for (WorkBatch.Load load : batch.loads) {
+            requireContract(taskSlots.contains(load.slot()), "a load has no task");
+            slots.put(load.slot(), new Slot(load, runtime));
+        }
+        batchDurationMs = 0;
+        boolean timeSliceUsed = false;
+        for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
+            TaskResult result = timeSliceUsed ? new TaskResult.Deferred(taskIndex) : runTask(batch, taskIndex);
+            if (result instanceof TaskResult.Failed || result instanceof TaskResult.Preempted) {
+                slots.remove(batch.getTask(taskIndex).slot);
+            }
+            if (result != null) {
+                batch.results.add(result);
+            }
+            timeSliceUsed = timeSliceUsed || scheduler.drawChance(runtime.faults.deferral());
+        }
+    }
+
+    private @Nullable TaskResult runTask(WorkBatch batch, int taskIndex) {
+        WorkBatch.Task task = batch.getTask(taskIndex);
+        Slot slot = slots.get(task.slot);
+        requireContract(slot != null, "the slot of a task is empty");
+        requireContract(
+                task.handler == Handler.MESSAGE || (task.mustCommit && task.runCount <= 1),
+                "a task other than MESSAGE must commit and have at most one run");
+        ByteReader records = new ByteReader(batch.records.toSlice());
+        if (task.handler == Handler.MESSAGE && task.runCount > 0) {
+            records.skip(task.recordPosition);
+        }
+        List<Effect> effects = new ArrayList<>();
+        int completedCount = 0;
+        while (completedCount < task.runCount) {
+            Invocation invocation = createInvocation(slot, task, records, completedCount);
+            if (task.handler == Handler.ATTACH || invocation.definition().code().hasHandler(task.handler)) {
+                Run run = executeRun(slot, invocation);
+                if (run == null) {
+                    return new TaskResult.Preempted(taskIndex, completedCount);
+                }
+                if (run.error != null) {
+                    return new TaskResult.Failed(taskIndex, completedCount, run.error, "at " + run);
+                }
+                slot.applyRun(run, scheduler);
+                effects.addAll(run.getEffects());
+            }
+            completedCount++;
+            if (scheduler.drawChance(runtime.faults.partialCommit())) {
+                break;
+            }
+        }
+        if (completedCount == task.runCount && effects.isEmpty() && !task.mustCommit) {
+            return null;
+        }
+        if (slot.head != null && slot.head.unencodable) {
+            return new TaskResult.Failed(taskIndex, task.runCount, "the briefcase cannot be encoded", "");
+        }
+        return new TaskResult.Committed(taskIndex, completedCount, slot.commitChanges(scheduler), effects);
+    }
+
+    private Invocation createInvocation(Slot slot, WorkBatch.Task task, ByteReader records, int runIndex) {
+        ReceivedMessage message = task.handler == Handler.MESSAGE
+                ? ReceivedMessage.readMessage(records, task.firstOffset + runIndex)
+                : null;
+        return new Invocation(
+                engine.node,
+                slot.load.mailbox(),
+                slot.load.definition(),
+                task.handler,
+                message,
+                task.handler == Handler.TIMER ? task.timerName : "",
+                message == null ? task.nowMs : message.acceptedAtMs());
+    }
+
+    /** Returns null if the run is preempted. */
+    private @Nullable Run executeRun(Slot slot, Invocation invocation) {
+        requireContract(
+                (slot.head == null) == (invocation.handler() == Handler.ATTACH),
+                "exactly the ATTACH task runs without a briefcase");
+        Run run = runtime.createRun(slot.head, invocation);
+        runtime.behavior.executeRun(run);
+        long timeoutMs = invocation.definition().timeoutMs();
+        long limitMs = preemptive ? Math.min(TIME_SLICE_MS, timeoutMs) : timeoutMs;
+        batchDurationMs += Math.min(run.durationMs, limitMs);
+        boolean preempted = (run.durationMs > limitMs && limitMs < timeoutMs) || scheduler.drawChance(runtime.faults.preemption());
+        if (preempted) {
+            run.error = null;
+        } else if (run.durationMs > timeoutMs) {
+            run.error = "the run exceeded timeoutMs " + timeoutMs;
+        }
+        runtime.reportRun(run);
+        return preempted ? null : run;
+    }
+
+    private static void requireContract(boolean condition, String violation) {
+        if (!condition) {
+            throw new AssertionError("handler worker contract: " + violation);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.postrider.simulator.environment;
+
+import java.util.BitSet;
+
+/** A machine: the unit of power loss, partitions and wall clock errors. */
+public final class Host {
+    final int index;
+    final BitSet blockedDestinations = new BitSet();
+    long wallClockOffsetMs;
+    boolean powered = true;
+
+    private final String name;
+
+    Host(int index, String name) {
+        this.index = index;
+        this.name = name;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public void setWallClockOffsetMs(long offsetMs) {
+        wallClockOffsetMs = offsetMs;
+    }
+
+    /** A host without power does not even refuse connections. */
+    public void setPowered(boolean powered) {
+        this.powered = powered;
+    }
+
+    /** Drops all frames from this host to {@code destination}, in that direction only. */
+    public void blockFramesTo(Host destination) {
+        blockedDestinations.set(destination.index);
+    }
+}

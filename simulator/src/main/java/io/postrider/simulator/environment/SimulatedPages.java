@@ -1,0 +1,48 @@
+package io.postrider.simulator.environment;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Collections;
+import io.postrider.core.log.PageAllocator;
+import java.util.Set;
+import java.util.IdentityHashMap;
+
+/** Allocates small pages and overwrites them on allocation and release, which exposes reads of stale content. */
+public final class SimulatedPages implements PageAllocator {
+    private static final byte POISON = (byte) 0xdd;
+
+    private final int pageBytes;
+    private final Set<ByteBuffer> allocatedPages = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    public SimulatedPages(int pageBytes) {
+        this.pageBytes = pageBytes;
+    }
+
+    public int getAllocatedCount() {
+        return allocatedPages.size();
+    }
+
+    @Override
+    public int getPageBytes() {
+        return pageBytes;
+    }
+
+    @Override
+    public ByteBuffer allocatePage(int byteCount) {
+        byte[] bytes = new byte[Math.max(byteCount, pageBytes)];
+        Arrays.fill(bytes, POISON);
+        ByteBuffer page = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        allocatedPages.add(page);
+        return page;
+    }
+
+    @Override
+    @SuppressWarnings("ByteBufferBackingArray") // Every page wraps a whole array.
+    public void releasePage(ByteBuffer page) {
+        if (!allocatedPages.remove(page)) {
+            throw new AssertionError("released a page that is not allocated");
+        }
+        Arrays.fill(page.array(), POISON);
+    }
+}
