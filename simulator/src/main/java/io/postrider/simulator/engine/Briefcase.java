@@ -1,12 +1,13 @@
 package io.postrider.simulator.engine;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.codec.Codec;
-import java.util.List;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The immutable content of a simulated briefcase. Its first field names the run that produced it, so that any stored
  * or returned briefcase identifies the exact chain of runs behind it.

@@ -3,6 +3,7 @@ package io.postrider.simulator.engine;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.cluster.NodeInfo;
 import org.jspecify.annotations.Nullable;
+
 /** The user code of all simulated groups. */
 public interface HandlerBehavior {
     /** Only records the run in the briefcase. */

@@ -1,17 +1,18 @@
 package io.postrider.simulator.engine;
 
-import java.util.ArrayList;
 import io.postrider.protocol.model.BriefcaseChange;
-import java.util.function.Consumer;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
-import java.nio.charset.StandardCharsets;
 import io.postrider.simulator.environment.Violation;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** What the engines of all nodes share: the user code, and the record of every run. */
 public final class HandlerRuntime {
     /** The mask of a group that defines every handler. */
@@ -36,7 +37,8 @@ public final class HandlerRuntime {
     public static GroupSpec defineGroup(
             String name, String source, int handlerMask, GroupSpec.@Nullable ErrorPolicy onError) {
         byte[] content = source.getBytes(StandardCharsets.UTF_8);
-        return new GroupSpec(name, new GroupCode(GroupCode.Language.JAVASCRIPT, content, "", handlerMask), null, onError, 0);
+        return new GroupSpec(
+                name, new GroupCode(GroupCode.Language.JAVASCRIPT, content, "", handlerMask), null, onError, 0);
     }
 
     public void setBehavior(HandlerBehavior behavior) {

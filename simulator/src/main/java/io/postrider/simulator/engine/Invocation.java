@@ -1,9 +1,10 @@
 package io.postrider.simulator.engine;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.Handler;
 import org.jspecify.annotations.Nullable;
+
 /** The input of one handler run. {@code message} is null unless the handler is {@code MESSAGE}. */
 public record Invocation(
         NodeInfo node,

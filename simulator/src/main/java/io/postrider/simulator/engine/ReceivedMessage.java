@@ -1,12 +1,13 @@
 package io.postrider.simulator.engine;
 
-import java.util.Arrays;
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.codec.LittleEndian;
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** A message as a handler, subscriber or dead letter sees it. */
 public record ReceivedMessage(long offset, String sender, long sequence, long acceptedAtMs, byte[] body) {
     /** Reads one record in the {@link EventRecord} layout, and returns null if it is another kind of event. */

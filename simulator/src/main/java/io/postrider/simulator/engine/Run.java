@@ -1,9 +1,10 @@
 package io.postrider.simulator.engine;
 
-import java.util.ArrayList;
 import io.postrider.core.handler.Effect;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One execution of a handler. Every execution has its own id, also when an event runs again, and writes that id to the
  * briefcase. The runs of a group thus form a tree, of which exactly one path may ever become visible.
@@ -18,7 +19,10 @@ public final class Run {
     Briefcase briefcase = Briefcase.EMPTY;
     long durationMs;
     int fieldBytes;
-    @Nullable String error;
+
+    @Nullable
+    String error;
+
     boolean unencodable;
 
     Run(int id, @Nullable Run parent, Invocation invocation, long startMs) {
@@ -83,7 +87,8 @@ public final class Run {
     @Override
     public String toString() {
         ReceivedMessage message = invocation.message();
-        return "run " + id + " (" + invocation.mailbox() + "/" + invocation.definition().name() + " "
+        return "run " + id + " (" + invocation.mailbox() + "/"
+                + invocation.definition().name() + " "
                 + invocation.handler() + (message == null ? invocation.timerName() : " at offset " + message.offset())
                 + (parent == null ? "" : ", after run " + parent.id) + ")";
     }

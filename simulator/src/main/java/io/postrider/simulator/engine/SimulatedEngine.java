@@ -1,18 +1,19 @@
 package io.postrider.simulator.engine;
 
-import java.util.ArrayList;
-import io.postrider.protocol.codec.ByteReader;
-import java.util.function.Consumer;
 import io.postrider.core.handler.ControllerEvaluator;
-import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
-import java.util.List;
 import io.postrider.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Runs simulated handlers and controllers for one event loop, after random delays. */
 public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator {
     final HandlerRuntime runtime;

@@ -1,18 +1,19 @@
 package io.postrider.simulator.engine;
 
-import java.util.ArrayList;
-import io.postrider.protocol.codec.ByteReader;
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.model.Handler;
 import io.postrider.core.handler.HandlerWorker;
-import java.util.HashSet;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.postrider.simulator.environment.Scheduler;
-import java.util.Set;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.environment.Scheduler;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** A worker that uses every freedom of the {@link HandlerWorker} contract, and asserts that its caller keeps it. */
 final class SimulatedWorker implements HandlerWorker {
     private static final long TIME_SLICE_MS = 20;
@@ -150,7 +151,8 @@ final class SimulatedWorker implements HandlerWorker {
         long timeoutMs = invocation.definition().timeoutMs();
         long limitMs = preemptive ? Math.min(TIME_SLICE_MS, timeoutMs) : timeoutMs;
         batchDurationMs += Math.min(run.durationMs, limitMs);
-        boolean preempted = (run.durationMs > limitMs && limitMs < timeoutMs) || scheduler.drawChance(runtime.faults.preemption());
+        boolean preempted =
+                (run.durationMs > limitMs && limitMs < timeoutMs) || scheduler.drawChance(runtime.faults.preemption());
         if (preempted) {
             run.error = null;
         } else if (run.durationMs > timeoutMs) {

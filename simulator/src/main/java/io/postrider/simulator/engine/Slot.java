@@ -1,13 +1,14 @@
 package io.postrider.simulator.engine;
 
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.simulator.environment.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.postrider.protocol.model.BriefcaseChange;
 import java.util.List;
-import io.postrider.protocol.codec.LittleEndian;
 import org.jspecify.annotations.Nullable;
-import io.postrider.simulator.environment.Scheduler;
-import io.postrider.core.handler.WorkBatch;
+
 /** The live briefcase of one group on a worker. */
 final class Slot {
     private static final List<String> FIELD_KEYS = List.of("a", "b", "c", "d");
@@ -15,7 +16,8 @@ final class Slot {
     final WorkBatch.Load load;
 
     /** The run that produced the live briefcase, or null before {@code createBriefcase}. */
-    @Nullable Run head;
+    @Nullable
+    Run head;
 
     private final List<BriefcaseChange.KeyChange> uncommittedChanges = new ArrayList<>();
     private boolean storedByKey;
@@ -35,7 +37,8 @@ final class Slot {
             if (scheduler.drawChance(0.3)) {
                 changes.add(new BriefcaseChange.KeyChange(scheduler.drawElement(FIELD_KEYS), null));
             }
-            changes.add(new BriefcaseChange.KeyChange(scheduler.drawElement(FIELD_KEYS), createValue(run, run.fieldBytes)));
+            changes.add(
+                    new BriefcaseChange.KeyChange(scheduler.drawElement(FIELD_KEYS), createValue(run, run.fieldBytes)));
         }
         run.briefcase = (head == null ? Briefcase.EMPTY : head.briefcase).applyChanges(changes);
         uncommittedChanges.addAll(changes);
@@ -50,7 +53,8 @@ final class Slot {
     }
 
     /** Returns the change since the previous commit in a random valid form, or null if there is none. */
-    @Nullable BriefcaseChange commitChanges(Scheduler scheduler) {
+    @Nullable
+    BriefcaseChange commitChanges(Scheduler scheduler) {
         if (head == null || uncommittedChanges.isEmpty()) {
             return null;
         }

@@ -1,20 +1,20 @@
 package io.postrider.simulator.environment;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.postrider.protocol.runtime.Network;
-import io.postrider.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import io.postrider.protocol.runtime.Peer;
-import io.postrider.protocol.runtime.Role;
 import java.util.Set;
-import io.postrider.protocol.codec.Slice;
-import java.util.EnumMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Network} of one simulated event loop. */
 public final class Endpoint implements Network {

@@ -1,12 +1,13 @@
 package io.postrider.simulator.environment;
 
-import java.util.Arrays;
-import io.postrider.protocol.runtime.FrameType;
-import java.util.List;
-import io.postrider.protocol.runtime.Peer;
-import java.util.random.RandomGenerator;
-import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Role;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /** One direction of a connection. The accepting end uses its link as the {@link Peer} that it answers to. */
 final class Link implements Peer {
     private static final long MAX_REORDERING_NANOS = 50 * Scheduler.NANOS_PER_MS;
@@ -64,11 +65,14 @@ final class Link implements Peer {
 
     @Override
     public void send(FrameType type, Slice... parts) {
-        if (!open || !source.process.isAlive() || source.process.host.blockedDestinations.get(destination.process.host.index)) {
+        if (!open
+                || !source.process.isAlive()
+                || source.process.host.blockedDestinations.get(destination.process.host.index)) {
             return;
         }
         NetworkFaults faults = source.network.faults;
-        if ((!destination.process.isAlive() && destination.process.host.powered) || scheduler.drawChance(faults.reset())) {
+        if ((!destination.process.isAlive() && destination.process.host.powered)
+                || scheduler.drawChance(faults.reset())) {
             closeConnection();
             return;
         }
@@ -83,7 +87,10 @@ final class Link implements Peer {
             scheduleDelivery(deliveryNanos + random.nextLong(MAX_REORDERING_NANOS), type, frameParts);
         }
         if (scheduler.drawChance(faults.lateDelivery())) {
-            scheduleDelivery(deliveryNanos + scheduler.drawLogUniform(MAX_REORDERING_NANOS, MAX_LATE_DELIVERY_NANOS), type, frameParts);
+            scheduleDelivery(
+                    deliveryNanos + scheduler.drawLogUniform(MAX_REORDERING_NANOS, MAX_LATE_DELIVERY_NANOS),
+                    type,
+                    frameParts);
         }
         if (scheduler.drawChance(faults.reordering())) {
             scheduleDelivery(deliveryNanos + random.nextLong(MAX_REORDERING_NANOS), type, frameParts);
@@ -103,7 +110,9 @@ final class Link implements Peer {
         List<SimulatedNetwork.FrameFilter> filters = source.network.getFilters();
         for (int index = 0; index < filters.size(); index++) {
             Runnable delivery = () -> scheduler.scheduleAt(
-                    scheduler.getNowNanos(), destination.process, () -> destination.receiveFrame(reverse.handle, type, frame));
+                    scheduler.getNowNanos(),
+                    destination.process,
+                    () -> destination.receiveFrame(reverse.handle, type, frame));
             if (!filters.get(index).acceptFrame(source, destination, type, frame, delivery)) {
                 return;
             }

@@ -1,14 +1,14 @@
 package io.postrider.simulator.environment;
 
-import java.util.function.BooleanSupplier;
 import io.postrider.protocol.runtime.Cancellable;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The clock, event queue and random generator of one simulation. Everything runs on the caller's thread. */
 public final class Scheduler {

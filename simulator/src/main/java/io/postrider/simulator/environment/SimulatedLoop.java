@@ -1,10 +1,11 @@
 package io.postrider.simulator.environment;
 
-import java.util.ArrayDeque;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.random.RandomGenerator;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
 /** An event loop of a simulated process. */
 public final class SimulatedLoop implements EventLoop {
     private static final long START_WALL_CLOCK_MS = 1_800_000_000_000L;
@@ -50,7 +51,8 @@ public final class SimulatedLoop implements EventLoop {
 
     @Override
     public Cancellable schedule(long delay, TimeUnit unit, Runnable task) {
-        long delayNanos = Math.max(0, unit.toNanos(delay)) + 1 + scheduler.getRandom().nextInt(MAX_TASK_DELAY_NANOS);
+        long delayNanos =
+                Math.max(0, unit.toNanos(delay)) + 1 + scheduler.getRandom().nextInt(MAX_TASK_DELAY_NANOS);
         return scheduler.scheduleAt(Math.addExact(scheduler.getNowNanos(), delayNanos), process, task);
     }
 }

@@ -1,13 +1,14 @@
 package io.postrider.simulator.environment;
 
-import java.util.ArrayList;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.FrameType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.postrider.protocol.cluster.NodeInfo;
 import org.jspecify.annotations.Nullable;
-import io.postrider.protocol.codec.Slice;
+
 /** The hosts, listening addresses and link conditions of a simulation. */
 public final class SimulatedNetwork {
     final Scheduler scheduler;

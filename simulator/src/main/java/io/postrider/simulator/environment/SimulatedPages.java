@@ -1,12 +1,12 @@
 package io.postrider.simulator.environment;
 
-import java.util.Arrays;
+import io.postrider.core.log.PageAllocator;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Collections;
-import io.postrider.core.log.PageAllocator;
-import java.util.Set;
 import java.util.IdentityHashMap;
+import java.util.Set;
 
 /** Allocates small pages and overwrites them on allocation and release, which exposes reads of stale content. */
 public final class SimulatedPages implements PageAllocator {

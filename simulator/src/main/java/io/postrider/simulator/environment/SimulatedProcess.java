@@ -2,6 +2,7 @@ package io.postrider.simulator.environment;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** One run of a node or client program. A restart is a new process. */
 public final class SimulatedProcess {
     final Scheduler scheduler;
