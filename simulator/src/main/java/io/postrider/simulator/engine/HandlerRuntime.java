@@ -4,12 +4,17 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.Violation;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,7 @@ public final class HandlerRuntime {
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
 
+    private final Map<ByteBuffer, Run> producers = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
     private final List<Consumer<Run>> runListeners = new ArrayList<>();
 
@@ -58,14 +64,23 @@ public final class HandlerRuntime {
         return runs;
     }
 
-    /** Returns the run that produced a complete briefcase, after comparing their content. */
-    public Run findProducer(BriefcaseChange stored) {
-        Briefcase briefcase = Briefcase.decode(stored);
-        Run run = runs.get(briefcase.getRunId());
-        if (!run.briefcase.hasSameContent(briefcase)) {
-            throw new Violation(Property.P3, "a briefcase differs from what " + run + " wrote");
+    /** Returns the run that produced a complete briefcase. */
+    public Run findProducer(BriefcaseChange briefcase) {
+        return findProducer(Values.encodeBriefcase(briefcase));
+    }
+
+    public Run findProducer(byte[] encodedBriefcase) {
+        Run run = producers.get(ByteBuffer.wrap(encodedBriefcase));
+        if (run == null) {
+            throw new Violation(
+                    Property.P3,
+                    "no run produced the briefcase " + HexFormat.of().formatHex(encodedBriefcase));
         }
         return run;
+    }
+
+    void registerProducer(byte[] encodedBriefcase, Run run) {
+        producers.put(ByteBuffer.wrap(encodedBriefcase), run);
     }
 
     Run createRun(@Nullable Run parent, Invocation invocation) {

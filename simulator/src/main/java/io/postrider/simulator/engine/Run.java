@@ -1,6 +1,7 @@
 package io.postrider.simulator.engine;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.BriefcaseChange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,9 @@ public final class Run {
     private final long startMs;
     private final List<Effect> effects = new ArrayList<>(0);
 
-    Briefcase briefcase = Briefcase.EMPTY;
+    /** The complete briefcase after this run, if a commit ended here. */
+    List<BriefcaseChange.KeyChange> fields = List.of();
+
     long durationMs;
     int fieldBytes;
 

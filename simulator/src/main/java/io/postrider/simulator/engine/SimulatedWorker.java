@@ -110,7 +110,7 @@ final class SimulatedWorker implements HandlerWorker {
                 if (run.error != null) {
                     return new TaskResult.Failed(taskIndex, completedCount, run.error, "at " + run);
                 }
-                slot.applyRun(run, scheduler);
+                slot.applyRun(run);
                 effects.addAll(run.getEffects());
             }
             completedCount++;
@@ -124,7 +124,7 @@ final class SimulatedWorker implements HandlerWorker {
         if (slot.head != null && slot.head.unencodable) {
             return new TaskResult.Failed(taskIndex, task.runCount, "the briefcase cannot be encoded", "");
         }
-        return new TaskResult.Committed(taskIndex, completedCount, slot.commitChanges(scheduler), effects);
+        return new TaskResult.Committed(taskIndex, completedCount, slot.commitChanges(), effects);
     }
 
     private Invocation createInvocation(Slot slot, WorkBatch.Task task, ByteReader records, int runIndex) {

@@ -15,7 +15,6 @@ public final class SimulatedLoop implements EventLoop {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final Runnable runNextTask = () -> tasks.remove().run();
 
     public SimulatedLoop(SimulatedProcess process) {
         this.process = process;
@@ -46,7 +45,7 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
-        schedule(0, TimeUnit.NANOSECONDS, runNextTask);
+        schedule(0, TimeUnit.NANOSECONDS, () -> tasks.remove().run());
     }
 
     @Override
