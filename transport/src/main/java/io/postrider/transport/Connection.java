@@ -1,0 +1,205 @@
+package io.postrider.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TCP connection. Subclasses run the two sides of the handshake, after which the connection is symmetric. */
+@SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports every failure.
+abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener {
+    static final int HANDSHAKE_TYPE = 0xff;
+    static final long HANDSHAKE_TIMEOUT_SECONDS = 20;
+    static final long HIGH_WATER_BYTES = 4 << 20;
+    /** A frame that finds more than this in the queue is dropped. */
+    static final long MAX_QUEUED_BYTES = 64 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+    private static final int MAX_HANDSHAKE_BYTES = 512;
+    private static final int MAX_IDLE_SWEEPS = 5;
+
+    final TransportLoop loop;
+    private final SendQueue queue = new SendQueue();
+    private final FrameDecoder decoder = new FrameDecoder(this);
+    private final Cancellable handshakeTimeout;
+    private @Nullable Channel channel;
+    private @Nullable RemotePeer authenticatedPeer;
+    private int maxFrameBytes = MAX_HANDSHAKE_BYTES;
+    private int idleSweepCount;
+    private boolean flushRequested;
+    private boolean discardingInput;
+    private boolean closed;
+
+    Connection(TransportLoop loop) {
+        this.loop = loop;
+        handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
+        loop.addConnection(this);
+    }
+
+    abstract void onHandshake(Handshake message);
+
+    /** Runs once, as a task of its own. */
+    void onClosed() {
+        if (authenticatedPeer != null) {
+            authenticatedPeer.detachConnection(this);
+        }
+    }
+
+    final void attachChannel(Channel newChannel, @Nullable SslContext tls) {
+        channel = newChannel;
+        newChannel.closeFuture().addListener(_ -> close());
+        if (tls != null) {
+            SslHandler handler = tls.newHandler(newChannel.alloc());
+            handler.setHandshakeTimeoutMillis(0);
+            newChannel.pipeline().addLast(handler);
+        }
+        newChannel.pipeline().addLast(this);
+        if (closed) {
+            newChannel.close();
+        }
+    }
+
+    /** Bypasses the queue, which holds frames back until the other end is authenticated. */
+    final void sendHandshake(Handshake message) {
+        SendQueue immediate = new SendQueue();
+        immediate.addFrame(HANDSHAKE_TYPE, Handshake.CODEC.encode(message));
+        immediate.flushTo(Objects.requireNonNull(channel));
+    }
+
+    final void completeHandshake(RemotePeer peer) {
+        handshakeTimeout.cancel();
+        authenticatedPeer = peer;
+        Limits limits = loop.getTransport().getCluster().limits();
+        long limit = switch (peer.getRole()) {
+            case DEVICE -> limits.maxMessageBytes() + (8L << 20);
+            case OPERATOR -> 4L * limits.maxMessageBytes() + (64L << 20);
+            case NODE -> Long.MAX_VALUE;
+        };
+        maxFrameBytes = (int) Math.min(limit, Integer.MAX_VALUE - 16);
+        requestFlush();
+    }
+
+    final boolean isAuthenticated() {
+        return authenticatedPeer != null;
+    }
+
+    final boolean isWritable() {
+        return queue.getQueuedBytes() <= HIGH_WATER_BYTES;
+    }
+
+    final void sendFrame(int typeCode, Slice... parts) {
+        if (closed || queue.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            loop.getTransport().getStatistics().droppedFrames().increment();
+            return;
+        }
+        queue.addFrame(typeCode, parts);
+        requestFlush();
+    }
+
+    final void flushFrames() {
+        flushRequested = false;
+        if (channel != null && !closed) {
+            idleSweepCount = 0;
+            loop.getTransport().getStatistics().sentBytes().add(queue.flushTo(channel));
+        }
+    }
+
+    final void discardInput() {
+        discardingInput = true;
+        maxFrameBytes = MAX_HANDSHAKE_BYTES;
+    }
+
+    final void closeIfIdle() {
+        if (++idleSweepCount > MAX_IDLE_SWEEPS) {
+            close();
+        }
+    }
+
+    final void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        discardInput();
+        handshakeTimeout.cancel();
+        // The caller may be inside a flush or inside Peer.send, which must not call back.
+        loop.execute(() -> {
+            queue.discardFrames();
+            loop.removeConnection(this);
+            if (channel != null) {
+                channel.close();
+            }
+            onClosed();
+        });
+    }
+
+    @Override
+    public final int getMaxFrameBytes() {
+        return maxFrameBytes;
+    }
+
+    @Override
+    public final void onFrame(int typeCode, Slice content) {
+        if (discardingInput) {
+            return;
+        }
+        if (typeCode == HANDSHAKE_TYPE) {
+            onHandshake(Handshake.CODEC.decode(content));
+        } else if (authenticatedPeer == null) {
+            throw new MalformedDataException("frame of type " + typeCode + " before authentication");
+        } else {
+            authenticatedPeer.recordInput(this);
+            loop.deliverFrame(authenticatedPeer, typeCode, content);
+        }
+    }
+
+    @Override
+    protected final void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        if (discardingInput) {
+            return;
+        }
+        idleSweepCount = 0;
+        loop.getTransport().getStatistics().receivedBytes().add(input.readableBytes());
+        try {
+            decoder.decodeFrames(input);
+        } catch (MalformedDataException exception) {
+            if (!discardingInput) {
+                LOGGER.warn(
+                        "Closing the connection with {}: {}",
+                        context.channel().remoteAddress(),
+                        exception.getMessage());
+                close();
+            }
+        } catch (RuntimeException | Error failure) {
+            close();
+            loop.getTransport().reportFailure(failure);
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug("Connection with {} failed", context.channel().remoteAddress(), cause);
+        close();
+        if (cause instanceof Error) {
+            loop.getTransport().reportFailure(cause);
+        }
+    }
+
+    private void requestFlush() {
+        if (!flushRequested && authenticatedPeer != null) {
+            flushRequested = true;
+            loop.requestFlush(this);
+        }
+    }
+}

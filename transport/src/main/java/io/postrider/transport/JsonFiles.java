@@ -1,0 +1,64 @@
+package io.postrider.transport;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** Stores records as JSON files that carry a format version and that only their owner can read. */
+public final class JsonFiles {
+    private static final String VERSION_FIELD = "formatVersion";
+    private static final int FORMAT_VERSION = 1;
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+    private JsonFiles() {}
+
+    public static <T> T readFile(Path path, Class<T> type) {
+        try {
+            JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
+            JsonNode version = tree instanceof ObjectNode object ? object.remove(VERSION_FIELD) : null;
+            if (version == null || version.asInt() != FORMAT_VERSION) {
+                throw new IllegalArgumentException(path + " has " + VERSION_FIELD + " " + version
+                        + "; this release reads version " + FORMAT_VERSION);
+            }
+            return MAPPER.treeToValue(tree, type);
+        } catch (JsonProcessingException exception) {
+            throw new IllegalArgumentException(path + " is invalid: " + exception.getOriginalMessage(), exception);
+        } catch (NoSuchFileException exception) {
+            throw new UncheckedIOException(path + " does not exist", exception);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path + ": " + exception, exception);
+        }
+    }
+
+    /** Replaces the file atomically and durably. */
+    public static void writeFile(Path path, Record value) {
+        ObjectNode tree = MAPPER.createObjectNode().put(VERSION_FIELD, FORMAT_VERSION);
+        tree.setAll(MAPPER.<ObjectNode>valueToTree(value));
+        try {
+            Path directory = Files.createDirectories(
+                    Objects.requireNonNull(path.toAbsolutePath().getParent()));
+            // A temporary file is created with mode 600.
+            Path temporary = Files.createTempFile(directory, path.getFileName().toString(), ".tmp");
+            Files.writeString(temporary, tree.toPrettyString() + "\n", StandardOpenOption.SYNC);
+            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path + ": " + exception, exception);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.postrider.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes the frames of one connection into pooled direct buffers and counts the bytes that the socket has not taken. */
+final class SendQueue {
+    private static final int MIN_BUFFER_BYTES = 16 << 10;
+    private static final int MAX_BUFFER_BYTES = 256 << 10;
+
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private final byte[] header = new byte[FrameDecoder.HEADER_BYTES];
+    private long bufferedBytes;
+    private long writingBytes;
+
+    long getQueuedBytes() {
+        return bufferedBytes + writingBytes;
+    }
+
+    void addFrame(int typeCode, Slice... parts) {
+        int remainingBytes = 0;
+        for (Slice part : parts) {
+            remainingBytes = Math.addExact(remainingBytes, part.length());
+        }
+        LittleEndian.putInt(header, 0, remainingBytes);
+        header[Integer.BYTES] = (byte) typeCode;
+        copyBytes(header, 0, header.length, remainingBytes);
+        for (Slice part : parts) {
+            remainingBytes -= part.length();
+            copyBytes(part.array(), part.offset(), part.length(), remainingBytes);
+        }
+    }
+
+    /** Passes all frames to {@code channel} as one gathering write and returns their size. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+    long flushTo(Channel channel) {
+        long byteCount = bufferedBytes;
+        if (byteCount > 0) {
+            bufferedBytes = 0;
+            writingBytes += byteCount;
+            ByteBuf last = buffers.removeLast();
+            for (ByteBuf buffer : buffers) {
+                channel.write(buffer);
+            }
+            buffers.clear();
+            channel.writeAndFlush(last).addListener(_ -> writingBytes -= byteCount);
+        }
+        return byteCount;
+    }
+
+    void discardFrames() {
+        buffers.forEach(ByteBuf::release);
+        buffers.clear();
+        bufferedBytes = 0;
+    }
+
+    private void copyBytes(byte[] source, int offset, int length, int followingBytes) {
+        bufferedBytes += length;
+        for (int copied = 0; copied < length; ) {
+            if (buffers.isEmpty() || !buffers.getLast().isWritable()) {
+                int capacity = Math.clamp((long) length - copied + followingBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+                buffers.add(Sockets.ALLOCATOR.directBuffer(capacity, capacity));
+            }
+            ByteBuf buffer = buffers.getLast();
+            int byteCount = Math.min(length - copied, buffer.writableBytes());
+            buffer.writeBytes(source, offset + copied, byteCount);
+            copied += byteCount;
+        }
+    }
+}

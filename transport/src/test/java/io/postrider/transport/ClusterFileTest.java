@@ -1,0 +1,54 @@
+package io.postrider.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.protocol.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterFileTest {
+    private final ClusterFile cluster = TransportTest.generateCluster();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void lowerRolesGetNoSecretOfHigherRoles() throws IOException {
+        cluster.writeRoleFiles(directory);
+        assertThat(ClusterFile.read(directory.resolve("node.json"))).isEqualTo(cluster);
+        assertThat(directory.resolve("operator.json")).content().doesNotContain(cluster.token(), "PRIVATE KEY");
+        assertThat(directory.resolve("device.json"))
+                .content()
+                .doesNotContain(cluster.token(), cluster.deriveToken(Role.OPERATOR), "PRIVATE KEY");
+        assertThat(Files.getPosixFilePermissions(directory.resolve("device.json")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThatThrownBy(() -> cluster.withRole(Role.DEVICE).withRole(Role.OPERATOR))
+                .hasMessage("the cluster file has role DEVICE; OPERATOR is required");
+    }
+
+    @Test
+    void readsAFileSavedOnWindowsAndNamesAnUnknownVersion() throws IOException {
+        Path path = directory.resolve("node.json");
+        cluster.write(path);
+        String text = Files.readString(path);
+        Files.writeString(path, "\uFEFF" + text.replace("\n", "\r\n"));
+        assertThat(ClusterFile.read(path)).isEqualTo(cluster);
+        Files.writeString(path, text.replace("\"formatVersion\" : 1", "\"formatVersion\" : 2"));
+        assertThatThrownBy(() -> ClusterFile.read(path))
+                .hasMessage(path + " has formatVersion 2; this release reads version 1");
+    }
+
+    @Test
+    void parsesSeedAddresses() {
+        assertThat(cluster.withSeeds(List.of("a", "b:1", "[::1]:2", "::1")).listSeedNodes())
+                .map(Addresses::formatHttpUrl)
+                .containsExactly("https://a:7400", "https://b:1", "http://[::1]:2", "http://[::1]:7400");
+        assertThatThrownBy(() -> Addresses.parseAddress("a:70000", 1)).hasMessageContaining("a:70000");
+    }
+}
