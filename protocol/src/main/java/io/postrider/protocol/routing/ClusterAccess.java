@@ -44,6 +44,9 @@ public interface ClusterAccess {
     interface OperationCallback {
         /** {@code mailboxId} is the mailbox that answered, or 0 if none was found. */
         void onResult(long mailboxId, OperationResult result);
+
+        /** The mailbox answered {@code Pending}; {@code advanced} tells whether its progress value changed. */
+        default void onPending(boolean advanced) {}
     }
 
     /** The sending end of a channel. The caller bounds its unacknowledged bytes. Cancelling it sends nothing. */
@@ -53,6 +56,12 @@ public interface ClusterAccess {
 
     /** Observes an {@link OutboundChannel}. */
     interface ChannelListener {
+        /** The mailbox has opened a new channel, whose next message follows {@code lastSequence}. */
+        default void onOpened(long lastSequence) {}
+
+        /** The mailbox refused for a retryable reason, such as a full backlog. The channel keeps retrying. */
+        default void onStalled(Failure reason) {}
+
         /** All messages up to {@code sequence} are saved. */
         void onAcknowledged(long sequence);
 

@@ -1,0 +1,140 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Batched directory lookups and creations, and a bounded cache of the locations that they and the data shards report. */
+public final class Locator {
+    private final EventLoop loop;
+    private final int cacheCapacity;
+    private final LinkedHashMap<String, MailboxLocation> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final LookupBatcher lookups;
+    private final CreationBatcher creations;
+
+    Locator(EventLoop loop, ShardCaller shards, int cacheCapacity) {
+        this.loop = loop;
+        this.cacheCapacity = cacheCapacity;
+        lookups = new LookupBatcher(shards);
+        creations = new CreationBatcher(shards);
+    }
+
+    /** Creates a mailbox on {@code shardId} unless its name exists. Reports null on success. */
+    public PendingItem createMailbox(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {
+        return creations.addItem(ShardIds.getDirectoryShard(spec.name()), new Creation(spec, shardId, callback));
+    }
+
+    /** Ends a creation whose target cannot be resolved. Repeating a create succeeds whatever its target. */
+    public Cancellable failUnlessExists(String name, Failure failure, Consumer<@Nullable Failure> callback) {
+        return lookUpName(name, result -> callback.accept(result.location() == null ? failure : null));
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Asks the directory, bypassing the cache. */
+    Cancellable lookUpName(String name, Consumer<DirectoryResponse.NameResult> callback) {
+        return lookups.addItem(ShardIds.getDirectoryShard(name), new Lookup(name, callback));
+    }
+
+    @Nullable
+    MailboxLocation getCachedLocation(String name) {
+        return cache.get(name);
+    }
+
+    /** Caches {@code location} unless a higher epoch of the same mailbox id is known. */
+    void cacheLocation(String name, MailboxLocation location) {
+        MailboxLocation known = cache.get(name);
+        if (known == null || known.mailboxId() != location.mailboxId() || known.epoch() < location.epoch()) {
+            cache.put(name, location);
+            if (cache.size() > cacheCapacity) {
+                cache.pollFirstEntry();
+            }
+        }
+    }
+
+    private DirectoryResponse.NameResult recordResult(String name, int index, Response response) {
+        DirectoryResponse.NameResult result = response instanceof DirectoryResponse.Locations locations
+                ? locations.results().get(index)
+                : new DirectoryResponse.NameResult(null, (Failure) response);
+        MailboxLocation location = result.location();
+        if (location == null) {
+            cache.remove(name);
+        } else {
+            cacheLocation(name, location);
+        }
+        return result;
+    }
+
+    private record Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {}
+
+    private record Creation(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {}
+
+    private final class LookupBatcher extends Batcher<Integer, Lookup> {
+        LookupBatcher(ShardCaller shards) {
+            super(getLoop(), shards);
+        }
+
+        @Override
+        int getShardId(Integer key) {
+            return key;
+        }
+
+        @Override
+        Request buildRequest(List<Entry> entries) {
+            return new DirectoryRequest.LookUp(
+                    entries.stream().map(entry -> entry.item.name()).toList());
+        }
+
+        @Override
+        void deliverResult(Lookup item, int index, Response response) {
+            item.callback().accept(recordResult(item.name(), index, response));
+        }
+    }
+
+    private final class CreationBatcher extends Batcher<Integer, Creation> {
+        CreationBatcher(ShardCaller shards) {
+            super(getLoop(), shards);
+        }
+
+        @Override
+        int getShardId(Integer key) {
+            return key;
+        }
+
+        @Override
+        boolean canJoin(Creation first, Creation item) {
+            return first.spec().groups().equals(item.spec().groups())
+                    && Objects.equals(first.spec().controller(), item.spec().controller());
+        }
+
+        @Override
+        Request buildRequest(List<Entry> entries) {
+            List<DirectoryRequest.NewMailbox> mailboxes = entries.stream()
+                    .map(entry ->
+                            new DirectoryRequest.NewMailbox(entry.item.spec().name(), entry.item.shardId()))
+                    .toList();
+            MailboxSpec first = entries.getFirst().item.spec();
+            return new DirectoryRequest.Create(mailboxes, first.groups(), first.controller());
+        }
+
+        @Override
+        void deliverResult(Creation item, int index, Response response) {
+            item.callback()
+                    .accept(recordResult(item.spec().name(), index, response).failure());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one mailbox through its moves, on behalf of an operation or a channel.
+ *
+ * <p>A hint counts only if it has a higher epoch of the same mailbox id. From the second consecutive redirect the
+ * directory is asked as well, so a stale location costs a bounded number of round trips.
+ */
+public abstract class MailboxTracker {
+    private static final Backoff STALE_DIRECTORY_BACKOFF = new Backoff(1, 500);
+
+    private final Locator locator;
+    private final String name;
+    private long mailboxId;
+    private int shardId;
+    private long epoch = -1;
+    private int redirectCount;
+    private Cancellable pendingLookup = Cancellable.NONE;
+
+    /** A {@code mailboxId} of 0 stands for whichever mailbox has the name. */
+    protected MailboxTracker(Locator locator, String name, long mailboxId) {
+        this.locator = locator;
+        this.name = name;
+        this.mailboxId = mailboxId;
+    }
+
+    /** The mailbox should be tried at {@link #getShardId}, in place of any attempt in progress. */
+    protected abstract void onLocated();
+
+    /**
+     * The directory refused the lookup or no longer maps the name to this mailbox id.
+     *
+     * @param replacement the mailbox that has the name now, if any
+     */
+    protected abstract void onLost(Failure failure, @Nullable MailboxLocation replacement);
+
+    public final String getName() {
+        return name;
+    }
+
+    public final long getMailboxId() {
+        return mailboxId;
+    }
+
+    public final int getShardId() {
+        return shardId;
+    }
+
+    public final MailboxLocation getLocation() {
+        return new MailboxLocation(mailboxId, shardId, epoch);
+    }
+
+    /** Asks the directory whether the mailbox has left its shard, which is unreachable. */
+    public final void verifyLocation() {
+        lookUpLocation(() -> {});
+    }
+
+    /** Adopts the cached location if it is newer, and returns whether it was. */
+    protected final boolean adoptCachedLocation() {
+        return adoptLocation(locator.getCachedLocation(name));
+    }
+
+    /** Adopts {@code location} if it is newer, and returns whether it was. */
+    protected final boolean adoptLocation(@Nullable MailboxLocation location) {
+        if (location == null || (mailboxId != 0 && location.mailboxId() != mailboxId) || location.epoch() <= epoch) {
+            return false;
+        }
+        replaceLocation(location);
+        return true;
+    }
+
+    protected final void replaceLocation(MailboxLocation location) {
+        mailboxId = location.mailboxId();
+        shardId = location.shardId();
+        epoch = location.epoch();
+    }
+
+    /** Finds the next shard to try after the current one said that it does not host the mailbox. */
+    protected final void followRedirect(@Nullable MailboxLocation hint) {
+        cancelLookup();
+        redirectCount++;
+        boolean cacheAdopted = adoptCachedLocation();
+        if (adoptLocation(hint)) {
+            locator.cacheLocation(name, getLocation());
+            if (redirectCount > 1) {
+                // Only the cache needs the result: the next redirect reads it from there.
+                locator.lookUpName(name, _ -> {});
+            }
+            onLocated();
+        } else if (cacheAdopted) {
+            onLocated();
+        } else {
+            lookUpLocation();
+        }
+    }
+
+    /** Asks the directory. If that knows nothing newer, the current shard is tried again after a delay. */
+    protected final void lookUpLocation() {
+        lookUpLocation(() -> pendingLookup =
+                STALE_DIRECTORY_BACKOFF.scheduleRetry(locator.getLoop(), redirectCount, this::onLocated));
+    }
+
+    private void lookUpLocation(Runnable onUnchanged) {
+        cancelLookup();
+        pendingLookup = locator.lookUpName(name, result -> {
+            pendingLookup = Cancellable.NONE;
+            MailboxLocation location = result.location();
+            if (location == null) {
+                onLost(Objects.requireNonNull(result.failure()), null);
+            } else if (adoptLocation(location)) {
+                onLocated();
+            } else if (location.mailboxId() == mailboxId) {
+                onUnchanged.run();
+            } else {
+                String message = "mailbox '" + name + "' was deleted and created again";
+                onLost(new Failure(ErrorCode.MAILBOX_NOT_FOUND, message), location);
+            }
+        });
+    }
+
+    /** Records that the current shard hosts the mailbox. */
+    protected final void confirmLocation() {
+        redirectCount = 0;
+    }
+
+    protected final void cancelLookup() {
+        pendingLookup.cancel();
+        pendingLookup = Cancellable.NONE;
+    }
+}

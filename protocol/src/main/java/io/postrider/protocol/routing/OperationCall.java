@@ -1,0 +1,119 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import org.jspecify.annotations.Nullable;
+
+/** One operation on one mailbox, repeated through redirects and {@code Pending} results until it has a final result. */
+public final class OperationCall extends MailboxTracker implements PendingItem {
+    private final OperationDispatcher dispatcher;
+    private final RequestId requestId;
+    private final Operation operation;
+    private final ClusterAccess.OperationCallback callback;
+    private @Nullable PendingItem attempt;
+    private long resumeToken;
+    private long progress;
+    private boolean dispatched;
+    /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
+    private boolean provisionalId;
+
+    OperationCall(
+            OperationDispatcher dispatcher,
+            String mailbox,
+            long mailboxId,
+            RequestId requestId,
+            Operation operation,
+            ClusterAccess.OperationCallback callback) {
+        super(dispatcher.getLocator(), mailbox, mailboxId);
+        this.dispatcher = dispatcher;
+        this.requestId = requestId;
+        this.operation = operation;
+        this.callback = callback;
+    }
+
+    void startByName() {
+        boolean anyId = getMailboxId() == 0;
+        // A delete succeeds once its mailbox id is gone, so it must not start from an id that was gone before.
+        if (!(operation instanceof Operation.Delete) && adoptCachedLocation()) {
+            provisionalId = anyId;
+            onLocated();
+        } else {
+            lookUpLocation();
+        }
+    }
+
+    void startAt(MailboxLocation location) {
+        provisionalId = false;
+        replaceLocation(location);
+        onLocated();
+    }
+
+    Operation getOperation() {
+        return operation;
+    }
+
+    boolean isResumed() {
+        return resumeToken != 0;
+    }
+
+    DataRequest.Item toItem() {
+        return new DataRequest.Item(getMailboxId(), requestId, resumeToken);
+    }
+
+    void onResult(OperationResult result) {
+        cancel();
+        switch (result) {
+            case OperationResult.NotHere notHere -> followRedirect(notHere.hint());
+            case OperationResult.Pending pending -> {
+                confirmLocation();
+                provisionalId = false;
+                resumeToken = pending.resumeToken();
+                boolean advanced = pending.progress() != progress;
+                progress = pending.progress();
+                onLocated();
+                callback.onPending(advanced);
+            }
+            default -> callback.onResult(getMailboxId(), result);
+        }
+    }
+
+    @Override
+    protected void onLocated() {
+        cancel();
+        attempt = dispatcher.enqueueCall(this);
+    }
+
+    @Override
+    protected void onLost(Failure failure, @Nullable MailboxLocation replacement) {
+        cancel();
+        if (provisionalId && replacement != null) {
+            startAt(replacement);
+        } else if (operation instanceof Operation.Delete
+                && dispatched
+                && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
+            callback.onResult(getMailboxId(), OperationResult.COMPLETED);
+        } else {
+            callback.onResult(0, failure);
+        }
+    }
+
+    @Override
+    public boolean isInDoubt() {
+        return !(operation instanceof Operation.Read) && (dispatched || (attempt != null && attempt.isInDoubt()));
+    }
+
+    @Override
+    public void cancel() {
+        cancelLookup();
+        if (attempt != null) {
+            dispatched |= attempt.isInDoubt();
+            attempt.cancel();
+            attempt = null;
+        }
+    }
+}

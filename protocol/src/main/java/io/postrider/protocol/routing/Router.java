@@ -1,0 +1,138 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.sending.SendContext;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's access to the cluster, on a node or in a client. It receives the loop's response frames. */
+public final class Router implements ClusterAccess {
+    private static final int NODE_CACHE_CAPACITY = 1 << 14;
+    private static final int CLIENT_CACHE_CAPACITY = 1 << 18;
+
+    private final EventLoop loop;
+    private final RpcCaller caller;
+    private final TopologySource topology;
+    private final ShardCaller shards;
+    private final Locator locator;
+    private final OperationDispatcher operations;
+    private final TargetResolver targets;
+    private final SendContext sendContext;
+
+    /** Creates the router of a node's loop. */
+    public Router(EventLoop loop, Network network, TopologySource topology) {
+        this(loop, network, new RpcCaller(loop, network), topology, NODE_CACHE_CAPACITY);
+    }
+
+    private Router(EventLoop loop, Network network, RpcCaller caller, TopologySource topology, int cacheCapacity) {
+        this.loop = loop;
+        this.caller = caller;
+        this.topology = topology;
+        shards = new ShardCaller(loop, network, caller, topology);
+        locator = new Locator(loop, shards, cacheCapacity);
+        operations = new OperationDispatcher(loop, shards, locator);
+        targets = new TargetResolver(loop, caller, shards, topology);
+        sendContext = new SendContext(loop, shards, locator, operations, topology);
+    }
+
+    /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */
+    public static Router createForClient(EventLoop loop, Network network, List<NodeInfo> seeds) {
+        RpcCaller caller = new RpcCaller(loop, network);
+        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), CLIENT_CACHE_CAPACITY);
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public TopologySource getTopology() {
+        return topology;
+    }
+
+    public Locator getLocator() {
+        return locator;
+    }
+
+    public OperationDispatcher getOperations() {
+        return operations;
+    }
+
+    public TargetResolver getTargets() {
+        return targets;
+    }
+
+    public SendContext getSendContext() {
+        return sendContext;
+    }
+
+    /** Records a membership that may be newer than the catalog's. */
+    public void learnMembership(Membership membership) {
+        shards.learnMembership(membership);
+    }
+
+    /**
+     * Calls the loop of {@code node} that hosts {@code shardId}. The response may be {@code NotLeader}, and is an
+     * {@code UNAVAILABLE} failure after a disconnect or {@code timeoutMs}.
+     */
+    public Cancellable callNode(
+            NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
+        return caller.callNode(node, shardId, request, timeoutMs, callback);
+    }
+
+    @Override
+    public Cancellable callShard(int shardId, Request request, Consumer<Response> callback) {
+        return shards.callShard(shardId, request, callback);
+    }
+
+    /** Like {@link #callShard}, but also retries after an {@code UNAVAILABLE} failure. */
+    public Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
+        return shards.callUntilAvailable(shardId, request, callback);
+    }
+
+    @Override
+    public Cancellable execute(
+            String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback) {
+        return operations.executeByName(mailbox, mailboxId, requestId, operation, callback);
+    }
+
+    @Override
+    public Cancellable moveMailbox(String mailbox, Target target, RequestId requestId, OperationCallback callback) {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(targets.resolveTarget(
+                target,
+                TargetResolver.MIN_MOVE_PROBE_COUNT,
+                placement -> slot.setStep(execute(mailbox, 0, requestId, placement.assignMove(), callback)),
+                failure -> callback.onResult(0, failure)));
+        return slot;
+    }
+
+    @Override
+    public Cancellable createMailbox(MailboxSpec spec, Consumer<@Nullable Failure> callback) {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(targets.resolveTarget(
+                spec.target(),
+                1,
+                placement -> slot.setStep(locator.createMailbox(spec, placement.assignShard(), callback)),
+                failure -> slot.setStep(locator.failUnlessExists(spec.name(), failure, callback))));
+        return slot;
+    }
+
+    @Override
+    public OutboundChannel resumeChannel(
+            String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener) {
+        return SendChannel.resume(sendContext, mailbox, mailboxId, channelId, nextSequence, listener);
+    }
+}

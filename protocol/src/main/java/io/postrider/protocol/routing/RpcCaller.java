@@ -1,0 +1,148 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.runtime.Peer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Matches responses to requests. */
+final class RpcCaller {
+    private static final int RETRANSMIT_INTERVAL_MS = 1000;
+
+    private final EventLoop loop;
+    private final Network network;
+    private final Long2ObjectOpenHashMap<Exchange> exchanges = new Long2ObjectOpenHashMap<>();
+    private final Set<NodeCall> nodeCalls = new LinkedHashSet<>();
+    private long nextCallId;
+
+    RpcCaller(EventLoop loop, Network network) {
+        this.loop = loop;
+        this.network = network;
+        // A late response to an earlier process at the same address must not match a call of this one.
+        nextCallId = loop.getRandom().nextLong() >>> 2;
+        network.setReceiver(FrameType.RESPONSE, this::onFrame);
+        network.addDisconnectListener(this::onDisconnect);
+    }
+
+    /** Encodes {@code request}. The receiver gets every response, duplicates included, until the exchange is closed. */
+    Exchange openExchange(int shardId, Request request, BiConsumer<Peer, Response> receiver) {
+        long callId = nextCallId++;
+        Slice frame = RequestFrame.CODEC.encode(new RequestFrame(callId, shardId, request));
+        Exchange exchange = new Exchange(callId, frame, receiver);
+        exchanges.put(callId, exchange);
+        return exchange;
+    }
+
+    Peer getPeer(NodeInfo node, int shardId) {
+        return network.getPeer(node, shardId);
+    }
+
+    Cancellable callNode(NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
+        NodeCall call = new NodeCall(node, shardId, request, timeoutMs, callback);
+        nodeCalls.add(call);
+        call.transmitRequest(timeoutMs);
+        return call;
+    }
+
+    private void onFrame(Peer sender, Slice bytes) {
+        ResponseFrame frame = ResponseFrame.CODEC.decode(bytes);
+        Exchange exchange = exchanges.get(frame.callId());
+        if (exchange != null) {
+            exchange.receiver.accept(sender, frame.response());
+        }
+    }
+
+    private void onDisconnect(Peer peer) {
+        for (NodeCall call : List.copyOf(nodeCalls)) {
+            if (call.peer == peer && nodeCalls.contains(call)) {
+                call.failCall("closed or refused the connection");
+            }
+        }
+    }
+
+    /** A request that keeps its call id across transmissions, so that a slow response still counts. */
+    final class Exchange {
+        private final long callId;
+        private final Slice frame;
+        private final BiConsumer<Peer, Response> receiver;
+
+        private Exchange(long callId, Slice frame, BiConsumer<Peer, Response> receiver) {
+            this.callId = callId;
+            this.frame = frame;
+            this.receiver = receiver;
+        }
+
+        int getFrameBytes() {
+            return frame.length();
+        }
+
+        void sendTo(Peer peer) {
+            peer.send(FrameType.REQUEST, frame);
+        }
+
+        void close() {
+            exchanges.remove(callId);
+        }
+    }
+
+    private final class NodeCall implements Cancellable {
+        private final NodeInfo node;
+        private final Peer peer;
+        private final Exchange exchange;
+        private final long timeoutMs;
+        private final Consumer<Response> callback;
+        private Cancellable timer = Cancellable.NONE;
+
+        NodeCall(NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
+            this.node = node;
+            this.timeoutMs = timeoutMs;
+            this.callback = callback;
+            peer = getPeer(node, shardId);
+            exchange = openExchange(shardId, request, (_, response) -> finishCall(response));
+        }
+
+        void transmitRequest(long remainingMs) {
+            exchange.sendTo(peer);
+            long delayMs = Math.min(remainingMs, RETRANSMIT_INTERVAL_MS);
+            timer = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> {
+                if (remainingMs > delayMs) {
+                    transmitRequest(remainingMs - delayMs);
+                } else {
+                    failCall("did not respond within " + timeoutMs + " ms");
+                }
+            });
+        }
+
+        void failCall(String reason) {
+            finishCall(new Failure(ErrorCode.UNAVAILABLE, "node " + node.host() + ":" + node.port() + " " + reason));
+        }
+
+        private void finishCall(Response response) {
+            cancel();
+            callback.accept(response);
+        }
+
+        @Override
+        public void cancel() {
+            timer.cancel();
+            exchange.close();
+            nodeCalls.remove(this);
+        }
+    }
+}

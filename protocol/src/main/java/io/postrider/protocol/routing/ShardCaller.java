@@ -1,0 +1,87 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Network;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the leaders of shards. It keeps state only for the shards that it has called. */
+public final class ShardCaller {
+    private final EventLoop loop;
+    private final RpcCaller caller;
+    private final TopologySource topology;
+    private final Int2ObjectOpenHashMap<ShardRoute> routes = new Int2ObjectOpenHashMap<>();
+    private IntConsumer outageListener = _ -> {};
+
+    ShardCaller(EventLoop loop, Network network, RpcCaller caller, TopologySource topology) {
+        this.loop = loop;
+        this.caller = caller;
+        this.topology = topology;
+        network.addDisconnectListener(peer -> List.copyOf(routes.values()).forEach(route -> route.onDisconnect(peer)));
+    }
+
+    /** Encodes {@code request} before returning, and retries until a leader responds or the call is cancelled. */
+    public ShardCall callShard(int shardId, Request request, Consumer<Response> callback) {
+        return getRoute(shardId).callLeader(request, callback);
+    }
+
+    /** Also retries, with backoff, after each failure for which {@code retryCondition} holds. */
+    public Cancellable callWithRetry(
+            int shardId, Request request, Predicate<Failure> retryCondition, Consumer<Response> callback) {
+        CancellableSlot slot = new CancellableSlot();
+        Consumer<Response> receiver = new Consumer<>() {
+            private int retryCount;
+
+            @Override
+            public void accept(Response response) {
+                if (response instanceof Failure failure && retryCondition.test(failure)) {
+                    slot.setStep(Backoff.DEFAULT.scheduleRetry(
+                            loop, retryCount++, () -> slot.setStep(callShard(shardId, request, this))));
+                } else {
+                    callback.accept(response);
+                }
+            }
+        };
+        slot.setStep(callShard(shardId, request, receiver));
+        return slot;
+    }
+
+    Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
+        return callWithRetry(shardId, request, failure -> failure.code() == ErrorCode.UNAVAILABLE, callback);
+    }
+
+    /** Reports, at growing intervals, each shard that has open calls and has had no reachable leader for seconds. */
+    public void addOutageListener(IntConsumer listener) {
+        outageListener = outageListener.andThen(listener);
+    }
+
+    void learnMembership(Membership membership) {
+        getRoute(membership.shardId()).getTracker().learnMembership(membership);
+    }
+
+    @Nullable
+    NodeInfo getConfirmedLeader(int shardId, long maxAgeMs) {
+        ShardRoute route = routes.get(shardId);
+        return route == null ? null : route.getTracker().getConfirmedLeader(maxAgeMs);
+    }
+
+    private ShardRoute getRoute(int shardId) {
+        ShardRoute route = routes.get(shardId);
+        if (route == null) {
+            route = new ShardRoute(shardId, loop, caller, topology, id -> outageListener.accept(id));
+            routes.put(shardId, route);
+        }
+        return route;
+    }
+}

@@ -1,0 +1,194 @@
+package io.postrider.protocol.routing;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Peer;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open calls to one shard.
+ *
+ * <p>Calls are sent again, in their original order, when the leader changes or its connection closes. A frame that was
+ * lost without either sign is sent again after a timeout that grows with its size, and only to a responsive leader.
+ */
+final class ShardRoute implements LeaderTracker.Listener {
+    private static final int CHECK_INTERVAL_MS = LeaderTracker.SILENCE_TIMEOUT_MS / 2;
+    private static final int RETRANSMIT_TIMEOUT_MS = 1500;
+    private static final int RETRANSMIT_BYTES_PER_MS = 64;
+    private static final int MAX_RETRANSMIT_TIMEOUT_MS = 15_000;
+
+    private final int shardId;
+    private final EventLoop loop;
+    private final RpcCaller caller;
+    private final LeaderTracker tracker;
+    private final IntConsumer outageListener;
+    private final LinkedHashSet<Call> calls = new LinkedHashSet<>();
+    private final LinkedHashSet<Call> unsentCalls = new LinkedHashSet<>();
+    private @Nullable Peer leaderPeer;
+    private boolean checkScheduled;
+    private boolean transmitScheduled;
+
+    ShardRoute(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, IntConsumer outageListener) {
+        this.shardId = shardId;
+        this.loop = loop;
+        this.caller = caller;
+        this.outageListener = outageListener;
+        tracker = new LeaderTracker(shardId, loop, caller, topology, this);
+    }
+
+    LeaderTracker getTracker() {
+        return tracker;
+    }
+
+    ShardCall callLeader(Request request, Consumer<Response> callback) {
+        Call call = new Call(request, callback);
+        calls.add(call);
+        unsentCalls.add(call);
+        transmitUnsentCalls();
+        scheduleCheck();
+        return call;
+    }
+
+    void onDisconnect(Peer peer) {
+        tracker.recordDisconnect(peer);
+        if (peer != leaderPeer) {
+            return;
+        }
+        if (calls.isEmpty()) {
+            tracker.clearConfirmation();
+        } else {
+            calls.forEach(call -> call.receiver = null);
+            tracker.clearLeader();
+            tracker.startSearch();
+        }
+    }
+
+    @Override
+    public void onLeaderFound() {
+        leaderPeer = caller.getPeer(Objects.requireNonNull(tracker.getLeader()), shardId);
+        unsentCalls.clear();
+        for (Call call : calls) {
+            if (call.receiver != leaderPeer) {
+                call.receiver = null;
+                unsentCalls.add(call);
+            }
+        }
+        transmitUnsentCalls();
+    }
+
+    @Override
+    public void onOutage() {
+        outageListener.accept(shardId);
+    }
+
+    private void transmitUnsentCalls() {
+        if (unsentCalls.isEmpty()) {
+            return;
+        }
+        NodeInfo leader = tracker.getLeader();
+        if (leader == null) {
+            tracker.startSearch();
+            return;
+        }
+        if (leaderPeer == null) {
+            leaderPeer = caller.getPeer(leader, shardId);
+        }
+        while (!unsentCalls.isEmpty() && leaderPeer.isWritable()) {
+            unsentCalls.removeFirst().transmitTo(leaderPeer);
+        }
+        if (!unsentCalls.isEmpty() && !transmitScheduled) {
+            transmitScheduled = true;
+            loop.schedule(2, TimeUnit.MILLISECONDS, () -> {
+                transmitScheduled = false;
+                transmitUnsentCalls();
+            });
+        }
+    }
+
+    private void scheduleCheck() {
+        if (!checkScheduled) {
+            checkScheduled = true;
+            loop.schedule(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, this::checkCalls);
+        }
+    }
+
+    private void checkCalls() {
+        checkScheduled = false;
+        if (calls.isEmpty()) {
+            return;
+        }
+        scheduleCheck();
+        long nowNs = loop.getNanoTime();
+        if (tracker.getConfirmedLeader(LeaderTracker.SILENCE_TIMEOUT_MS) != null) {
+            for (Call call : calls) {
+                if (call.receiver != null && nowNs - call.retransmitAtNs >= 0 && call.receiver.isWritable()) {
+                    call.timeoutCount++;
+                    call.transmitTo(call.receiver);
+                }
+            }
+        } else if (TimeUnit.NANOSECONDS.toMillis(nowNs - calls.getFirst().startedAtNs)
+                >= LeaderTracker.SILENCE_TIMEOUT_MS) {
+            tracker.startSearch();
+        }
+    }
+
+    private final class Call implements ShardCall {
+        private final long startedAtNs = loop.getNanoTime();
+        private final RpcCaller.Exchange exchange;
+        private final Consumer<Response> callback;
+        /** The peer that is expected to respond, or null while the request must be sent. */
+        private @Nullable Peer receiver;
+
+        private long retransmitAtNs;
+        private int transmitCount;
+        private int timeoutCount;
+
+        Call(Request request, Consumer<Response> callback) {
+            this.callback = callback;
+            exchange = caller.openExchange(shardId, request, this::onResponse);
+        }
+
+        void transmitTo(Peer peer) {
+            long timeoutMs =
+                    (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L);
+            retransmitAtNs =
+                    loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, MAX_RETRANSMIT_TIMEOUT_MS));
+            receiver = peer;
+            transmitCount++;
+            exchange.sendTo(peer);
+        }
+
+        private void onResponse(Peer sender, Response response) {
+            if (!(response instanceof Response.NotLeader notLeader)) {
+                tracker.recordResponse(sender.getNodeId());
+                cancel();
+                callback.accept(response);
+            } else if (receiver != null && receiver.getNodeId() == sender.getNodeId()) {
+                receiver = null;
+                tracker.recordNotLeader(sender.getNodeId(), notLeader);
+                tracker.startSearch();
+            }
+        }
+
+        @Override
+        public boolean isRetransmitted() {
+            return transmitCount > 1;
+        }
+
+        @Override
+        public void cancel() {
+            exchange.close();
+            unsentCalls.remove(this);
+            if (calls.remove(this) && calls.isEmpty()) {
+                tracker.stopSearch();
+            }
+        }
+    }
+}

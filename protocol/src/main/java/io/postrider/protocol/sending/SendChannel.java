@@ -1,0 +1,379 @@
+package io.postrider.protocol.sending;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.routing.MailboxTracker;
+import io.postrider.protocol.routing.OperationCall;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of one channel. It numbers messages and keeps each until the mailbox has saved it.
+ *
+ * <p>A refusal ends the current attempt: the channel pauses, finds out where and when to continue, and sends again from
+ * the first unacknowledged message. Refusals of earlier attempts are ignored, but their acknowledgements count.
+ */
+public final class SendChannel extends MailboxTracker implements ClusterAccess.OutboundChannel {
+    /** The bytes that {@link #getBufferedBytes} counts for each message in addition to its body. */
+    public static final int MESSAGE_OVERHEAD_BYTES = Integer.BYTES;
+
+    private static final int WINDOW_BYTES = 2 << 20;
+    /** The window of a mailbox that refused the last attempt for lack of capacity. */
+    private static final int PROBE_WINDOW_BYTES = 16 << 10;
+
+    private static final Backoff THROTTLE_BACKOFF = new Backoff(2, 32);
+    private static final int NOT_QUEUED = -1;
+
+    private final SendContext context;
+    private final @Nullable SenderSession session;
+    private final ClusterAccess.ChannelListener listener;
+    private @Nullable MessageBuffer buffer;
+    private @Nullable Failure stallReason;
+    private Cancellable pendingStep = Cancellable.NONE;
+    private int channelId;
+    private int queuedShardId = NOT_QUEUED;
+    private int attempt;
+    private int retryCount;
+    private int unansweredRunCount;
+    private long acknowledgedSequence;
+    /** The acknowledged sequence at the start of the current attempt. */
+    private long attemptStartSequence;
+    /** The last message of any transmission whose outcome will never be known. */
+    private long inDoubtSequence;
+
+    private boolean paused = true;
+    private boolean opened;
+    private boolean closed;
+
+    private SendChannel(
+            SendContext context,
+            @Nullable SenderSession session,
+            String mailbox,
+            long mailboxId,
+            ClusterAccess.ChannelListener listener) {
+        super(context.locator, mailbox, mailboxId);
+        this.context = context;
+        this.session = session;
+        this.listener = listener;
+    }
+
+    /** Implements {@link ClusterAccess#resumeChannel}. */
+    public static SendChannel resume(
+            SendContext context,
+            String mailbox,
+            long mailboxId,
+            int channelId,
+            long nextSequence,
+            ClusterAccess.ChannelListener listener) {
+        SendChannel channel = new SendChannel(context, null, mailbox, mailboxId, listener);
+        channel.opened = true;
+        channel.channelId = channelId;
+        channel.acknowledgedSequence = nextSequence - 1;
+        if (channel.adoptCachedLocation()) {
+            channel.onLocated();
+        } else {
+            channel.lookUpLocation();
+        }
+        return channel;
+    }
+
+    static SendChannel open(
+            SendContext context, SenderSession session, String mailbox, ClusterAccess.ChannelListener listener) {
+        SendChannel channel = new SendChannel(context, session, mailbox, 0, listener);
+        channel.requestChannelId(session.getOpenOperation());
+        return channel;
+    }
+
+    @Override
+    public void send(byte[] body) {
+        send(body, 0, body.length);
+    }
+
+    /** Copies one encoded body into the buffer. Does nothing after the channel has failed or been cancelled. */
+    public void send(byte[] body, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        if (buffer == null) {
+            buffer = context.buffers.acquireBuffer();
+        }
+        buffer.addMessage(body, offset, length);
+        if (queuedShardId == NOT_QUEUED) {
+            enqueueIfReady();
+        } else {
+            context.getShardSender(queuedShardId).addReadyBytes(MESSAGE_OVERHEAD_BYTES + length);
+        }
+    }
+
+    /** Returns the size of the unacknowledged messages. */
+    public int getBufferedBytes() {
+        return buffer == null ? 0 : buffer.getByteCount();
+    }
+
+    /** Returns the retryable refusal, such as {@code BACKLOG_FULL}, that the channel is waiting out. */
+    public @Nullable Failure getStallReason() {
+        return stallReason;
+    }
+
+    /** Returns whether an unacknowledged message may be saved although the channel sends nothing more. */
+    public boolean isInDoubt() {
+        return buffer != null && (unansweredRunCount > 0 || inDoubtSequence > acknowledgedSequence);
+    }
+
+    @Override
+    public void cancel() {
+        endAttempt();
+        closed = true;
+        buffer = null;
+        if (session != null) {
+            session.removeChannel(this);
+        }
+    }
+
+    /** Cancels the channel and releases its state in the mailbox. */
+    public Cancellable close(Runnable onClosed) {
+        cancel();
+        if (!opened) {
+            return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
+        }
+        return executeOperation(new Operation.CloseChannel(channelId), (_, _) -> onClosed.run());
+    }
+
+    boolean isQueuedAt(int shardId) {
+        return queuedShardId == shardId;
+    }
+
+    boolean isCurrentAttempt(int runAttempt) {
+        return runAttempt == attempt;
+    }
+
+    /** Takes this channel's turn in a batch, and returns the number of messages written. */
+    int writeRun(ByteWriter writer, AppendBatch batch, int targetBytes) {
+        queuedShardId = NOT_QUEUED;
+        int readyBytes = getReadyBytes();
+        if (buffer == null || readyBytes <= 0) {
+            return 0;
+        }
+        long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
+        int position = writer.reserve(MessageRun.HEADER_BYTES);
+        int messageCount = buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes));
+        byte[] array = writer.getArray();
+        LittleEndian.putLong(array, position + MessageRun.MAILBOX_ID, getMailboxId());
+        LittleEndian.putLong(array, position + MessageRun.FIRST_SEQUENCE, firstSequence);
+        LittleEndian.putInt(array, position + MessageRun.CHANNEL_ID, channelId);
+        LittleEndian.putInt(array, position + MessageRun.MESSAGE_COUNT, messageCount);
+        batch.addRun(this, firstSequence + messageCount - 1, attempt);
+        unansweredRunCount++;
+        if (getReadyBytes() > 0) {
+            joinQueue();
+        }
+        return messageCount;
+    }
+
+    /** Records that a run is no longer in flight. Either sequence may be 0, which says nothing. */
+    void finishRun(long savedSequence, long unknownSequence) {
+        unansweredRunCount--;
+        inDoubtSequence = Math.max(inDoubtSequence, unknownSequence);
+        if (buffer == null || savedSequence <= acknowledgedSequence) {
+            return;
+        }
+        // An earlier leader of an outbox may have sent more than this channel has been given so far.
+        int savedCount = (int) Math.min(savedSequence - acknowledgedSequence, buffer.getMessageCount());
+        acknowledgedSequence += savedCount;
+        if (savedCount == buffer.getMessageCount()) {
+            context.buffers.releaseBuffer(buffer);
+            buffer = null;
+        } else {
+            buffer.removeFirst(savedCount);
+            enqueueIfReady();
+        }
+        listener.onAcknowledged(acknowledgedSequence);
+    }
+
+    void onRunSaved(int runAttempt) {
+        if (isCurrentAttempt(runAttempt)) {
+            confirmLocation();
+            retryCount = 0;
+            stallReason = null;
+        }
+    }
+
+    void onRunRefused(int runAttempt, DataResponse.RunRefusal refusal) {
+        if (!isCurrentAttempt(runAttempt)) {
+            return;
+        }
+        endAttempt();
+        switch (refusal.reason()) {
+            case SEQUENCE_GAP -> onSequenceGap(refusal.lastSequence());
+            case NOT_HERE -> followRedirect(refusal.hint());
+            case NOT_ARRIVED -> pendingStep = context.awaitArrival(getName(), getLocation(), this::onArrival);
+            case UNKNOWN_CHANNEL -> onUnknownChannel();
+            case DELETING -> {
+                // The mailbox accepts nothing more, so a sequence that it reports is final.
+                boolean inDoubt = refusal.lastSequence() == 0 && isInDoubt();
+                failChannel(createFailure(ErrorCode.MAILBOX_NOT_FOUND, "is being deleted"), inDoubt);
+            }
+            case BACKLOG_FULL -> {
+                long limit = context.topology.getSnapshot().getLimits().maxBacklogBytes();
+                String detail = "has a full backlog; maxBacklogBytes is " + limit;
+                retryOrFail(createFailure(ErrorCode.BACKLOG_FULL, detail), this::onLocated);
+            }
+            case DISK_FULL ->
+                retryOrFail(createFailure(ErrorCode.DISK_FULL, "is on a node whose disk is full"), this::onLocated);
+            case THROTTLED -> pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+        }
+    }
+
+    void onBatchFailed(int runAttempt, Failure failure) {
+        if (isCurrentAttempt(runAttempt)) {
+            endAttempt();
+            retryOrFail(failure, this::onLocated);
+        }
+    }
+
+    void failChannel(Failure failure) {
+        failChannel(failure, isInDoubt());
+    }
+
+    private void failChannel(Failure failure, boolean inDoubt) {
+        if (!closed) {
+            cancel();
+            if (session != null && failure.code() == ErrorCode.SENDER_FENCED) {
+                session.fenceChannels();
+            }
+            listener.onFailed(failure, inDoubt);
+        }
+    }
+
+    @Override
+    protected void onLocated() {
+        endAttempt();
+        paused = false;
+        attemptStartSequence = acknowledgedSequence;
+        enqueueIfReady();
+        if (queuedShardId != NOT_QUEUED && retryCount == 0) {
+            context.getShardSender(queuedShardId).skipPacing();
+        }
+    }
+
+    @Override
+    protected void onLost(Failure failure, @Nullable MailboxLocation replacement) {
+        failChannel(replacement == null ? failure : new Failure(ErrorCode.SENDER_EXPIRED, failure.message()));
+    }
+
+    private void requestChannelId(Operation.OpenChannel operation) {
+        pendingStep = context.operations.executeByName(getName(), 0, RequestId.NONE, operation, (_, result) -> {
+            if (result instanceof OperationResult.ChannelState state) {
+                replaceLocation(((OperationCall) pendingStep).getLocation());
+                opened = true;
+                channelId = state.channelId();
+                acknowledgedSequence = state.lastSequence();
+                retryCount = 0;
+                stallReason = null;
+                onLocated();
+                listener.onOpened(acknowledgedSequence);
+            } else {
+                retryOrFail((Failure) result, () -> requestChannelId(operation));
+            }
+        });
+    }
+
+    private void onSequenceGap(long lastSequence) {
+        if (lastSequence >= attemptStartSequence) {
+            onLocated();
+        } else {
+            // Only a recovery that accepted data loss can remove acknowledged messages.
+            String detail = "has saved up to sequence " + lastSequence + " of this sender, but had acknowledged "
+                    + attemptStartSequence;
+            failChannel(createFailure(ErrorCode.SENDER_EXPIRED, detail));
+        }
+    }
+
+    private void onArrival(OperationResult result) {
+        if (result instanceof OperationResult.Located located) {
+            adoptLocation(located.location());
+            onLocated();
+        } else {
+            followRedirect(null);
+        }
+    }
+
+    private void onUnknownChannel() {
+        Failure expired = createFailure(ErrorCode.SENDER_EXPIRED, "no longer has the channel of this sender");
+        SenderSession owner = session;
+        if (owner == null || owner.getIdentity().kind() != SenderIdentity.Kind.NAMED) {
+            failChannel(expired);
+            return;
+        }
+        pendingStep = executeOperation(new Operation.GetChannel(owner.getIdentity()), (_, result) -> {
+            boolean fenced = result instanceof OperationResult.ChannelState state
+                    && state.generation() > owner.getIdentity().generation();
+            failChannel(fenced ? owner.createFencedFailure() : expired);
+        });
+    }
+
+    private void retryOrFail(Failure failure, Runnable retry) {
+        if (failure.code().isRetryable()) {
+            stallReason = failure;
+            pendingStep = Backoff.DEFAULT.scheduleRetry(context.loop, retryCount++, retry);
+            listener.onStalled(failure);
+        } else {
+            failChannel(failure);
+        }
+    }
+
+    private void endAttempt() {
+        cancelLookup();
+        pendingStep.cancel();
+        pendingStep = Cancellable.NONE;
+        attempt++;
+        paused = true;
+        queuedShardId = NOT_QUEUED;
+        if (buffer != null) {
+            buffer.markAllUnsent();
+        }
+    }
+
+    /** Returns the unsent bytes that the window admits. A message that starts inside the window is sent whole. */
+    private int getReadyBytes() {
+        if (paused || buffer == null) {
+            return 0;
+        }
+        int windowBytes = retryCount == 0 ? WINDOW_BYTES : PROBE_WINDOW_BYTES;
+        return Math.min(buffer.getByteCount(), windowBytes) - buffer.getSentBytes();
+    }
+
+    private void enqueueIfReady() {
+        int readyBytes = getReadyBytes();
+        if (queuedShardId == NOT_QUEUED && readyBytes > 0) {
+            joinQueue().addReadyBytes(MessageRun.HEADER_BYTES + readyBytes);
+        }
+    }
+
+    private ShardSender joinQueue() {
+        queuedShardId = getShardId();
+        ShardSender sender = context.getShardSender(queuedShardId);
+        sender.enqueueChannel(this);
+        return sender;
+    }
+
+    private Cancellable executeOperation(Operation operation, ClusterAccess.OperationCallback callback) {
+        return context.operations.executeAt(getName(), getLocation(), RequestId.NONE, operation, callback);
+    }
+
+    private Failure createFailure(ErrorCode code, String detail) {
+        return new Failure(code, "mailbox '" + getName() + "' " + detail);
+    }
+}

@@ -1,0 +1,167 @@
+package io.postrider.protocol.sending;
+
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of a sender and its channels.
+ *
+ * <p>A named instance is fenced as a whole: at once when this event loop opens a newer one, and otherwise when any
+ * mailbox reports a newer generation.
+ */
+public final class SenderSession {
+    private final SendContext context;
+    private final Operation.OpenChannel openOperation;
+    private final Set<SendChannel> channels = new LinkedHashSet<>();
+    private boolean fenced;
+
+    private SenderSession(SendContext context, SenderIdentity identity) {
+        this.context = context;
+        openOperation = new Operation.OpenChannel(identity);
+    }
+
+    /** Creates an unnamed sender, which needs no request. */
+    public static SenderSession createUnnamed(Router router, String site) {
+        long generation = router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+        String name = "sender-" + HexFormat.of().toHexDigits(generation);
+        return new SenderSession(
+                router.getSendContext(), new SenderIdentity(SenderIdentity.Kind.UNNAMED, name, generation, site));
+    }
+
+    /** Opens a sender, retrying until the directory has allocated the generation of a named one. */
+    public static Cancellable open(
+            Router router, @Nullable String name, String site, Consumer<SenderSession> callback) {
+        if (name == null) {
+            return router.getLoop()
+                    .schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(createUnnamed(router, site)));
+        }
+        SendContext context = router.getSendContext();
+        Request request = new DirectoryRequest.AllocateGeneration();
+        return context.shards.callWithRetry(ShardIds.getDirectoryShard(name), request, _ -> true, response -> {
+            long generation = ((DirectoryResponse.Generation) response).generation();
+            SenderSession session =
+                    new SenderSession(context, new SenderIdentity(SenderIdentity.Kind.NAMED, name, generation, site));
+            session.fenceOlderInstance();
+            callback.accept(session);
+        });
+    }
+
+    public SenderIdentity getIdentity() {
+        return openOperation.sender();
+    }
+
+    public boolean isFenced() {
+        return fenced;
+    }
+
+    public Failure createFencedFailure() {
+        return new Failure(
+                ErrorCode.SENDER_FENCED, "sender '" + getIdentity().name() + "' was fenced by a newer instance");
+    }
+
+    /**
+     * Opens the channel to {@code mailbox}, which takes messages at once. A session must have at most one live channel
+     * per mailbox, since they would share their sequence numbers.
+     */
+    public SendChannel openChannel(String mailbox, ClusterAccess.ChannelListener listener) {
+        SendChannel channel = SendChannel.open(context, this, mailbox, listener);
+        channels.add(channel);
+        if (fenced) {
+            channel.cancel();
+            context.loop.execute(() -> listener.onFailed(createFencedFailure(), false));
+        }
+        return channel;
+    }
+
+    /**
+     * Reports the {@code ChannelState} that {@code mailbox} has for this sender. For a named sender this fences earlier
+     * instances there, so that none of their messages can be saved after the result.
+     */
+    public Cancellable getLastSequence(String mailbox, ClusterAccess.OperationCallback callback) {
+        if (fenced) {
+            return context.loop.schedule(0, TimeUnit.MILLISECONDS, () -> callback.onResult(0, createFencedFailure()));
+        }
+        Operation operation = isNamed() ? openOperation : new Operation.GetChannel(getIdentity());
+        return context.operations.executeByName(mailbox, 0, RequestId.NONE, operation, callback);
+    }
+
+    /** Discards unacknowledged messages, and releases the state of an unnamed sender in its mailboxes. */
+    public Cancellable close(Runnable onClosed) {
+        return close(() -> {}, onClosed);
+    }
+
+    /** Like {@link #close(Runnable)}, and calls {@code onProgress} for each released channel. */
+    public Cancellable close(Runnable onProgress, Runnable onClosed) {
+        context.namedSessions.remove(getIdentity().name(), this);
+        List<SendChannel> closingChannels = List.copyOf(channels);
+        if (isNamed() || closingChannels.isEmpty()) {
+            closingChannels.forEach(SendChannel::cancel);
+            return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
+        }
+        return closeChannels(closingChannels, onProgress, onClosed);
+    }
+
+    /** Closes {@code closingChannels}, of which there is at least one, and calls {@code onClosed} after the last. */
+    public static Cancellable closeChannels(List<SendChannel> closingChannels, Runnable onProgress, Runnable onClosed) {
+        Map<SendChannel, Cancellable> calls = new LinkedHashMap<>();
+        for (SendChannel channel : closingChannels) {
+            calls.put(channel, channel.close(() -> {
+                calls.remove(channel);
+                (calls.isEmpty() ? onClosed : onProgress).run();
+            }));
+        }
+        return () -> calls.values().forEach(Cancellable::cancel);
+    }
+
+    Operation.OpenChannel getOpenOperation() {
+        return openOperation;
+    }
+
+    void removeChannel(SendChannel channel) {
+        channels.remove(channel);
+    }
+
+    void fenceChannels() {
+        if (!fenced) {
+            fenced = true;
+            context.namedSessions.remove(getIdentity().name(), this);
+            Failure failure = createFencedFailure();
+            List.copyOf(channels).forEach(channel -> channel.failChannel(failure));
+        }
+    }
+
+    private boolean isNamed() {
+        return getIdentity().kind() == SenderIdentity.Kind.NAMED;
+    }
+
+    private void fenceOlderInstance() {
+        SenderSession other = context.namedSessions.get(getIdentity().name());
+        if (other != null && other.getIdentity().generation() > getIdentity().generation()) {
+            fenceChannels();
+            return;
+        }
+        context.namedSessions.put(getIdentity().name(), this);
+        if (other != null) {
+            other.fenceChannels();
+        }
+    }
+}

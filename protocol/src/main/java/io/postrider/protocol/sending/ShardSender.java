@@ -1,0 +1,173 @@
+package io.postrider.protocol.sending;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches the messages of all channels whose mailboxes are on one shard.
+ *
+ * <p>A message to an idle shard leaves at once, and so does a full batch. Other batches are paced, because a log entry
+ * costs the replicas much the same however small it is. The interval follows the response time, so batches grow when
+ * the shard slows down. Channels take turns, and a blocked channel is not in the queue.
+ */
+final class ShardSender {
+    static final int FULL_BATCH_BYTES = 256 << 10;
+    private static final int MAX_RUN_BYTES = 64 << 10;
+    private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
+    private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 8;
+    private static final int BATCHES_PER_ROUND_TRIP = 4;
+    /** A batch with this many messages shows a rate at which waiting for more pays. */
+    private static final int BUSY_MESSAGE_COUNT = 8;
+
+    private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final SendContext context;
+    private final int shardId;
+    private final ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
+    private final Map<AppendBatch, Integer> bytesByBatch = new LinkedHashMap<>();
+    /** An estimate, since a queued channel may have moved or failed. */
+    private long readyBytes;
+
+    private int bytesInFlight;
+    private int lastMessageCount;
+    private long lastBatchAtNs;
+    private long smoothedRoundTripNs;
+    private boolean urgent;
+    private boolean flushScheduled;
+    private @Nullable Cancellable timer;
+    private long timerDeadlineNs;
+
+    ShardSender(SendContext context, int shardId) {
+        this.context = context;
+        this.shardId = shardId;
+    }
+
+    void enqueueChannel(SendChannel channel) {
+        readyChannels.add(channel);
+        if (readyChannels.size() == 1) {
+            scheduleFlush();
+        }
+    }
+
+    void addReadyBytes(int byteCount) {
+        readyBytes += byteCount;
+        if (readyBytes >= FULL_BATCH_BYTES) {
+            scheduleFlush();
+        }
+    }
+
+    /** Exempts the next batch from pacing, for a channel that has already waited. */
+    void skipPacing() {
+        urgent = true;
+        scheduleFlush();
+    }
+
+    /** Lets the channels that wait for this unreachable shard find out whether their mailboxes have left it. */
+    void verifyLocations() {
+        readyChannels.removeIf(channel -> !channel.isQueuedAt(shardId));
+        Set<SendChannel> waiting = new LinkedHashSet<>(readyChannels);
+        for (AppendBatch batch : List.copyOf(bytesByBatch.keySet())) {
+            if (!batch.collectWaitingChannels(waiting)) {
+                releaseBatch(batch);
+                batch.abandonRuns();
+            }
+        }
+        waiting.forEach(SendChannel::verifyLocation);
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            context.loop.execute(() -> {
+                sendDueBatches();
+                flushScheduled = false;
+            });
+        }
+    }
+
+    private void sendDueBatches() {
+        while (!readyChannels.isEmpty() && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
+            if (!urgent && readyBytes < FULL_BATCH_BYTES) {
+                if (bytesByBatch.size() >= MAX_PARTIAL_BATCHES_IN_FLIGHT) {
+                    return;
+                }
+                long intervalNs = getIntervalNs();
+                if (intervalNs > 0 && context.loop.getNanoTime() - lastBatchAtNs < intervalNs) {
+                    startTimer(lastBatchAtNs + intervalNs);
+                    return;
+                }
+            }
+            sendBatch();
+        }
+    }
+
+    private long getIntervalNs() {
+        if (bytesByBatch.isEmpty()) {
+            return lastMessageCount < BUSY_MESSAGE_COUNT ? 0 : MIN_INTERVAL_NS;
+        }
+        return Math.clamp(smoothedRoundTripNs / BATCHES_PER_ROUND_TRIP, MIN_INTERVAL_NS, MAX_INTERVAL_NS);
+    }
+
+    private void startTimer(long deadlineNs) {
+        if (timer != null) {
+            if (deadlineNs - timerDeadlineNs >= 0) {
+                return;
+            }
+            timer.cancel();
+        }
+        timerDeadlineNs = deadlineNs;
+        long delayNs = Math.max(0, deadlineNs - context.loop.getNanoTime());
+        timer = context.loop.schedule(delayNs, TimeUnit.NANOSECONDS, () -> {
+            timer = null;
+            sendDueBatches();
+        });
+    }
+
+    private void sendBatch() {
+        ByteWriter writer = context.resetBatchWriter();
+        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
+        int messageCount = 0;
+        while (!readyChannels.isEmpty() && writer.getSize() < FULL_BATCH_BYTES) {
+            SendChannel channel = readyChannels.removeFirst();
+            if (channel.isQueuedAt(shardId)) {
+                messageCount += channel.writeRun(writer, batch, MAX_RUN_BYTES);
+            }
+        }
+        urgent = false;
+        readyBytes = readyChannels.isEmpty() ? 0 : Math.max(0, readyBytes - writer.getSize());
+        if (messageCount == 0) {
+            return;
+        }
+        long sentAtNs = context.loop.getNanoTime();
+        lastBatchAtNs = sentAtNs;
+        lastMessageCount = messageCount;
+        bytesByBatch.put(batch, writer.getSize());
+        bytesInFlight += writer.getSize();
+        batch.setCall(context.shards.callShard(shardId, new DataRequest.Append(writer.toSlice()), response -> {
+            // The cap keeps one failover from slowing the batches after it for long.
+            long roundTripNs =
+                    Math.min(context.loop.getNanoTime() - sentAtNs, BATCHES_PER_ROUND_TRIP * MAX_INTERVAL_NS);
+            smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / 8;
+            releaseBatch(batch);
+            batch.deliverResponse(response);
+        }));
+    }
+
+    private void releaseBatch(AppendBatch batch) {
+        bytesInFlight -= Objects.requireNonNull(bytesByBatch.remove(batch));
+        if (!readyChannels.isEmpty()) {
+            scheduleFlush();
+        }
+    }
+}
