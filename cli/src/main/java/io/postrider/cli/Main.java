@@ -1,5 +1,12 @@
 package io.postrider.cli;
 
+import io.postrider.cli.cluster.ClusterCommand;
+import io.postrider.cli.cluster.InitCommand;
+import io.postrider.cli.cluster.NodeCommand;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +23,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {
@@ -30,6 +40,8 @@ public final class Main {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setOut(createWriter(FileDescriptor.out))
+                .setErr(createWriter(FileDescriptor.err))
                 .setParameterExceptionHandler((exception, arguments) -> {
                     CommandLine command = exception.getCommandLine();
                     String name = command.getCommandSpec().qualifiedName();
@@ -43,6 +55,11 @@ public final class Main {
                     }
                     return ExitCode.SOFTWARE;
                 });
+    }
+
+    /** Unlike {@code System.out}, the writer uses UTF-8 in any locale and reports a closed pipe. */
+    private static PrintWriter createWriter(FileDescriptor descriptor) {
+        return new PrintWriter(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
     }
 
     private static String describeFailure(Throwable failure) {

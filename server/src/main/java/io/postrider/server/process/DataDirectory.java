@@ -1,0 +1,74 @@
+package io.postrider.server.process;
+
+import io.postrider.replication.disk.FileDisk;
+import io.postrider.transport.JsonFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+
+/** The directory of one node, locked against other processes for as long as it is open. */
+final class DataDirectory implements Closeable {
+    private static final String IDENTITY_FILE = "identity.json";
+
+    private final Path path;
+    private final FileChannel lockChannel;
+    private final Identity identity;
+
+    /** Fixed when the directory is created. The format version of its file is that of the whole directory. */
+    record Identity(String clusterId, long nodeId, int loopCount) {}
+
+    /** Opens the directory, or creates it for a new node with {@code newLoopCount} loops. */
+    DataDirectory(Path path, String clusterId, int newLoopCount) throws IOException {
+        this.path = path;
+        // FileDisk creates missing directories durably.
+        new FileDisk(path).close();
+        lockChannel = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw new IllegalStateException("data directory " + path + " is in use by another process");
+            }
+            identity = loadIdentity(path, clusterId, newLoopCount);
+        } catch (IOException | RuntimeException exception) {
+            lockChannel.close();
+            throw exception;
+        }
+    }
+
+    Identity getIdentity() {
+        return identity;
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    Path getLoopDirectory(int loopIndex) {
+        return path.resolve("loop-" + loopIndex);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private static Identity loadIdentity(Path path, String clusterId, int newLoopCount) {
+        Path file = path.resolve(IDENTITY_FILE);
+        if (!Files.exists(file)) {
+            if (Files.exists(path.resolve("loop-0"))) {
+                throw new IllegalStateException("data directory " + path + " has replicas but no " + IDENTITY_FILE
+                        + "; restore that file, or empty the directory to join as a new node");
+            }
+            JsonFiles.writeFile(file, new Identity(clusterId, new SecureRandom().nextLong(1, 1L << 48), newLoopCount));
+        }
+        Identity identity = JsonFiles.readFile(file, Identity.class);
+        if (!identity.clusterId().equals(clusterId)) {
+            throw new IllegalStateException("data directory " + path + " belongs to cluster " + identity.clusterId()
+                    + "; the cluster file is for cluster " + clusterId);
+        }
+        return identity;
+    }
+}

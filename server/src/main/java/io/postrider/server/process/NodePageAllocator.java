@@ -1,0 +1,139 @@
+package io.postrider.server.process;
+
+import io.postrider.core.log.PageAllocator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The message pages of a node: pooled direct memory up to a budget, and above it scratch files. Sizes are powers of two. */
+public final class NodePageAllocator implements PageAllocator {
+    static final int PAGE_BYTES = 256 << 10;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodePageAllocator.class);
+
+    private final Path directory;
+    private final long budgetBytes;
+    private final TreeMap<Integer, SizeClass> sizeClasses = new TreeMap<>();
+    private final IdentityHashMap<ByteBuffer, ScratchFile> filesByPage = new IdentityHashMap<>();
+    private long usedMemoryBytes;
+    private long freeMemoryBytes;
+    private long usedFileBytes;
+    private boolean diskFailing;
+
+    private record SizeClass(ArrayDeque<ByteBuffer> freePages, LinkedHashSet<ScratchFile> filesWithFreePages) {}
+
+    NodePageAllocator(Path directory, long budgetBytes) {
+        this.directory = directory;
+        this.budgetBytes = budgetBytes;
+    }
+
+    public synchronized long getUsedMemoryBytes() {
+        return usedMemoryBytes;
+    }
+
+    public synchronized long getUsedFileBytes() {
+        return usedFileBytes;
+    }
+
+    @Override
+    public int getPageBytes() {
+        return PAGE_BYTES;
+    }
+
+    @Override
+    public synchronized ByteBuffer allocatePage(int byteCount) {
+        int pageBytes = byteCount <= PAGE_BYTES ? PAGE_BYTES : Integer.highestOneBit(byteCount - 1) << 1;
+        SizeClass sizeClass = getSizeClass(pageBytes);
+        ByteBuffer page = usedMemoryBytes + pageBytes > budgetBytes ? allocateFilePage(sizeClass, pageBytes) : null;
+        if (page == null) {
+            page = allocateMemoryPage(sizeClass, pageBytes);
+        }
+        return page.clear().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    public synchronized void releasePage(ByteBuffer page) {
+        SizeClass sizeClass = getSizeClass(page.capacity());
+        ScratchFile file = filesByPage.remove(page);
+        if (file == null) {
+            sizeClass.freePages().push(page);
+            usedMemoryBytes -= page.capacity();
+            freeMemoryBytes += page.capacity();
+            trimFreePages();
+            return;
+        }
+        usedFileBytes -= page.capacity();
+        file.releasePage(page);
+        sizeClass.filesWithFreePages().add(file);
+        // The last file stays, so that usage near the budget does not create a file for every page.
+        if (file.isUnused() && sizeClass.filesWithFreePages().size() > 1) {
+            sizeClass.filesWithFreePages().remove(file);
+            try {
+                file.delete();
+            } catch (IOException exception) {
+                LOGGER.warn("Cannot close a scratch file in {}: {}", directory, exception.toString());
+            }
+        }
+    }
+
+    private SizeClass getSizeClass(int pageBytes) {
+        return sizeClasses.computeIfAbsent(pageBytes, _ -> new SizeClass(new ArrayDeque<>(), new LinkedHashSet<>()));
+    }
+
+    private ByteBuffer allocateMemoryPage(SizeClass sizeClass, int pageBytes) {
+        usedMemoryBytes += pageBytes;
+        ByteBuffer page = sizeClass.freePages().poll();
+        if (page != null) {
+            freeMemoryBytes -= pageBytes;
+            return page;
+        }
+        trimFreePages();
+        return ByteBuffer.allocateDirect(pageBytes);
+    }
+
+    /** Returns null if the disk is full. Committed messages then exceed the budget, while the log refuses new ones. */
+    private @Nullable ByteBuffer allocateFilePage(SizeClass sizeClass, int pageBytes) {
+        LinkedHashSet<ScratchFile> files = sizeClass.filesWithFreePages();
+        try {
+            if (files.isEmpty()) {
+                files.add(new ScratchFile(directory, pageBytes));
+            }
+            ScratchFile file = files.getFirst();
+            ByteBuffer page = file.allocatePage();
+            if (!file.hasFreePage()) {
+                files.remove(file);
+            }
+            filesByPage.put(page, file);
+            usedFileBytes += pageBytes;
+            diskFailing = false;
+            return page;
+        } catch (IOException exception) {
+            if (!diskFailing) {
+                LOGGER.warn(
+                        "Message pages exceed the budget of {} bytes: cannot write to {}: {}",
+                        budgetBytes,
+                        directory,
+                        exception.toString());
+            }
+            diskFailing = true;
+            return null;
+        }
+    }
+
+    private void trimFreePages() {
+        for (SizeClass sizeClass : sizeClasses.descendingMap().values()) {
+            while (usedMemoryBytes + freeMemoryBytes > budgetBytes
+                    && !sizeClass.freePages().isEmpty()) {
+                freeMemoryBytes -= sizeClass.freePages().removeLast().capacity();
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.postrider.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodePageAllocatorTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsContentAndBudgetUnderRandomUse() {
+        NodePageAllocator allocator = new NodePageAllocator(directory, 4 << 20);
+        SplittableRandom random = new SplittableRandom(1);
+        ByteBuffer[] pages = new ByteBuffer[60];
+        for (int step = 0; step < 2000; step++) {
+            int index = random.nextInt(pages.length);
+            if (pages[index] != null) {
+                assertThat(pages[index].get(0)).isEqualTo((byte) index);
+                assertThat(pages[index].getInt(pages[index].capacity() - 4)).isEqualTo(index);
+                allocator.releasePage(pages[index]);
+            }
+            int byteCount = random.nextInt(1, 1_200_000);
+            ByteBuffer page = allocator.allocatePage(byteCount);
+            assertThat(page.remaining()).isGreaterThanOrEqualTo(byteCount);
+            pages[index] = page.putInt(index).putInt(page.capacity() - 4, index);
+            assertThat(allocator.getUsedMemoryBytes()).isLessThanOrEqualTo(4 << 20);
+        }
+        assertThat(allocator.getUsedFileBytes()).isGreaterThan(16 << 20);
+        Arrays.stream(pages).forEach(allocator::releasePage);
+        assertThat(allocator.getUsedFileBytes() + allocator.getUsedMemoryBytes())
+                .isZero();
+    }
+
+    @Test
+    void returnsTheSpaceOfReleasedFiles() throws IOException {
+        Path mappings = Path.of("/proc/self/maps");
+        assumeTrue(Files.exists(mappings));
+        NodePageAllocator allocator = new NodePageAllocator(directory, 0);
+        List<ByteBuffer> pages = new ArrayList<>();
+        while (allocator.getUsedFileBytes() < 96 << 20) {
+            pages.add(allocator.allocatePage(1));
+        }
+        assertThat(Files.readAllLines(mappings))
+                .filteredOn(line -> line.contains(directory.toString()))
+                .hasSize(3);
+        pages.forEach(allocator::releasePage);
+        assertThat(Files.readAllLines(mappings))
+                .filteredOn(line -> line.contains(directory.toString()))
+                .hasSize(1);
+    }
+
+    @Test
+    void usesMemoryWhenTheDiskFails() {
+        NodePageAllocator allocator = new NodePageAllocator(directory.resolve("missing"), 0);
+        assertThat(allocator.allocatePage(1).capacity()).isEqualTo(allocator.getUsedMemoryBytes());
+    }
+}

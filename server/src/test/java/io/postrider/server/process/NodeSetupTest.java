@@ -1,0 +1,58 @@
+package io.postrider.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeSetupTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void dataDirectoryKeepsItsIdentity() throws IOException {
+        assertThat(loadIdentity("a", 4)).isEqualTo(loadIdentity("a", 1));
+        assertThatThrownBy(() -> loadIdentity("b", 1)).hasMessageContaining("belongs to cluster a");
+    }
+
+    @Test
+    void dataDirectoryWithAnUnknownVersionOrWithoutIdentityIsRefused() throws IOException {
+        Files.createDirectory(directory.resolve("loop-0"));
+        assertThatThrownBy(() -> loadIdentity("a", 1)).hasMessageContaining("has replicas but no identity.json");
+        Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\": 7}");
+        assertThatThrownBy(() -> loadIdentity("a", 1)).hasMessageContaining("has formatVersion 7");
+    }
+
+    @Test
+    void sizesFollowTheShareOfTheMachine() {
+        assertThat(List.of(1, 2, 4, 10, 64)).map(MachineShare::chooseLoopCount).containsExactly(1, 1, 4, 4, 8);
+        assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of())).contains("-Xmx768m", "-XX:+UseSerialGC");
+        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of())).contains("-Xmx3072m", "-XX:+UseG1GC");
+        assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC")))
+                .containsExactly("-XX:ActiveProcessorCount=8", "-Xmx64m", "-XX:+UseZGC");
+    }
+
+    @Test
+    void logContinuesAtTheStartAfterRotation() throws IOException {
+        Path file = directory.resolve("node.log");
+        try (FileOutputStream output = new FileOutputStream(file.toFile(), true)) {
+            output.write(new byte[(int) LogRotation.MAX_BYTES + 1]);
+            LogRotation.rotateIfLarge(file);
+            output.write('x');
+        }
+        assertThat(file).hasContent("x");
+        assertThat(directory.resolve("node.log.1")).hasSize(LogRotation.MAX_BYTES + 1);
+    }
+
+    private DataDirectory.Identity loadIdentity(String clusterId, int loopCount) throws IOException {
+        try (DataDirectory opened = new DataDirectory(directory, clusterId, loopCount)) {
+            return opened.getIdentity();
+        }
+    }
+}
