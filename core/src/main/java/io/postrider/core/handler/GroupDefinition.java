@@ -2,6 +2,7 @@ package io.postrider.core.handler;
 
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Code and options that many attached groups share. A shard interns these, so workers can cache by identity. */
@@ -11,4 +12,15 @@ public record GroupDefinition(
         GroupCode code,
         byte @Nullable [] params,
         GroupSpec.ErrorPolicy onError,
-        int timeoutMs) {}
+        int timeoutMs) {
+    public boolean hasSameContent(GroupDefinition other) {
+        return codeHash.equals(other.codeHash)
+                && Arrays.equals(params, other.params)
+                && onError == other.onError
+                && timeoutMs == other.timeoutMs;
+    }
+
+    public GroupSpec toSpec() {
+        return new GroupSpec(name, code, params, onError, timeoutMs);
+    }
+}

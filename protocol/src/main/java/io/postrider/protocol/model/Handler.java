@@ -12,6 +12,11 @@ public enum Handler {
     REPLACE,
     DETACH;
 
+    /** Returns whether a run consumes an event of the mailbox, as opposed to running between two events. */
+    public boolean consumesEvent() {
+        return this != ATTACH && this != REPLACE && this != DETACH;
+    }
+
     public int getMask() {
         return 1 << ordinal();
     }

@@ -1,5 +1,7 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.LittleEndian;
+
 /**
  * The layout of consecutive messages of one channel in an append request.
  *
@@ -18,4 +20,13 @@ public final class MessageRun {
     public static final int HEADER_BYTES = 24;
 
     private MessageRun() {}
+
+    /** Returns the position after the well-formed run that starts at {@code runPosition}. */
+    public static int findEnd(byte[] array, int runPosition) {
+        int position = runPosition + HEADER_BYTES;
+        for (int remaining = LittleEndian.getInt(array, runPosition + MESSAGE_COUNT); remaining > 0; remaining--) {
+            position += Integer.BYTES + LittleEndian.getInt(array, position);
+        }
+        return position;
+    }
 }

@@ -1,0 +1,79 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.BriefcaseChange.KeyChange;
+import io.postrider.protocol.model.BriefcaseChange.Patch;
+import io.postrider.protocol.model.BriefcaseChange.Whole;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The committed, encoded state of a group: one value, or one value per top-level key. */
+public final class Briefcase {
+    // Small values are overwritten in place, so that commits promote nothing to the old generation.
+    private static final int MAX_MUTABLE_BYTES = 8 << 10;
+
+    private byte[] value = Slice.EMPTY.array();
+    private long byteCount;
+    private @Nullable Map<String, KeyChange> keys;
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    void apply(BriefcaseChange change) {
+        switch (change) {
+            case Whole whole -> setValue(whole.value());
+            case Patch patch -> applyPatch(patch);
+        }
+    }
+
+    /** Returns the complete briefcase, unaffected by later changes. */
+    public BriefcaseChange read() {
+        if (keys != null) {
+            return new Patch(true, new ArrayList<>(keys.values()));
+        }
+        return new Whole(byteCount > MAX_MUTABLE_BYTES ? value : Arrays.copyOf(value, (int) byteCount));
+    }
+
+    /** Returns the approximate encoded size of {@code change}. */
+    public static long measureChange(BriefcaseChange change) {
+        return switch (change) {
+            case Whole whole -> whole.value().length;
+            case Patch patch ->
+                patch.keys().stream().mapToLong(Briefcase::measureKey).sum();
+        };
+    }
+
+    static long measureKey(KeyChange key) {
+        byte[] encoded = key.value();
+        return 2L + key.key().length() + (encoded == null ? 0 : encoded.length);
+    }
+
+    private void setValue(byte[] encoded) {
+        if (encoded.length > MAX_MUTABLE_BYTES) {
+            value = encoded;
+        } else if (byteCount <= MAX_MUTABLE_BYTES && encoded.length <= value.length) {
+            System.arraycopy(encoded, 0, value, 0, encoded.length);
+        } else {
+            value = Arrays.copyOf(encoded, encoded.length + encoded.length / 8 + 16);
+        }
+        keys = null;
+        byteCount = encoded.length;
+    }
+
+    private void applyPatch(Patch patch) {
+        if (keys == null || patch.reset()) {
+            keys = new LinkedHashMap<>();
+            value = Slice.EMPTY.array();
+            byteCount = 0;
+        }
+        for (KeyChange key : patch.keys()) {
+            KeyChange previous = key.value() == null ? keys.remove(key.key()) : keys.put(key.key(), key);
+            byteCount += (key.value() == null ? 0 : measureKey(key)) - (previous == null ? 0 : measureKey(previous));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.model.SenderIdentity;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The channels of a mailbox in id order. Most mailboxes have one or two, and a few have hundreds of thousands. */
+public final class ChannelTable {
+    private static final int MAX_UNINDEXED_SIZE = 8;
+
+    private int[] ids = new int[2];
+    private Channel[] channels = new Channel[2];
+    private int size;
+    private @Nullable Map<Key, Channel> senderIndex;
+
+    /** All generations of a named sender share a key. */
+    private record Key(int kind, String name, long generation) {
+        static Key of(SenderIdentity sender) {
+            return new Key(
+                    sender.kind().ordinal(),
+                    sender.name(),
+                    sender.kind() == SenderIdentity.Kind.NAMED ? 0 : sender.generation());
+        }
+    }
+
+    public List<Channel> asList() {
+        return Arrays.asList(channels).subList(0, size);
+    }
+
+    public @Nullable Channel findById(int id) {
+        int index = Arrays.binarySearch(ids, 0, size, id);
+        return index < 0 ? null : channels[index];
+    }
+
+    public @Nullable Channel findBySender(SenderIdentity sender) {
+        Map<Key, Channel> index = senderIndex;
+        if (index == null) {
+            index = new HashMap<>();
+            for (Channel channel : asList()) {
+                index.put(Key.of(channel.sender.identity()), channel);
+            }
+            senderIndex = size > MAX_UNINDEXED_SIZE ? index : null;
+        }
+        return index.get(Key.of(sender));
+    }
+
+    void put(Channel channel) {
+        int index = Arrays.binarySearch(ids, 0, size, channel.id);
+        if (index < 0) {
+            index = -index - 1;
+            if (size == ids.length) {
+                ids = Arrays.copyOf(ids, size * 2);
+                channels = Arrays.copyOf(channels, size * 2);
+            }
+            shiftTail(index, index + 1);
+            ids[index] = channel.id;
+        }
+        channels[index] = channel;
+        if (senderIndex != null) {
+            senderIndex.put(Key.of(channel.sender.identity()), channel);
+        }
+    }
+
+    void remove(int id) {
+        int index = Arrays.binarySearch(ids, 0, size, id);
+        if (index < 0) {
+            return;
+        }
+        if (senderIndex != null) {
+            senderIndex.remove(Key.of(channels[index].sender.identity()), channels[index]);
+        }
+        shiftTail(index + 1, index);
+        channels[size] = null;
+    }
+
+    private void shiftTail(int fromIndex, int toIndex) {
+        System.arraycopy(ids, fromIndex, ids, toIndex, size - fromIndex);
+        System.arraycopy(channels, fromIndex, channels, toIndex, size - fromIndex);
+        size += toIndex - fromIndex;
+    }
+}

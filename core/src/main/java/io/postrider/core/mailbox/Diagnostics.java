@@ -1,0 +1,99 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.HandlerError;
+import io.postrider.protocol.model.LogLine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The dead letters of a mailbox and its most recent log lines. */
+public final class Diagnostics {
+    private static final int MAX_LOG_BYTES = 64 << 10;
+    private static final int LOG_RETENTION_MINUTES = 60;
+    private static final int OVERHEAD_BYTES = 96;
+
+    private final ArrayDeque<LogLine> logLines = new ArrayDeque<>(1);
+    private List<DeadLetter> deadLetters = new ArrayList<>();
+    private long deadLetterBytes;
+    private long logBytes;
+    private long lastDeadLetterId;
+    private long lastLogId;
+
+    /** The stored form, without letters and lines. */
+    public record Counters(long lastDeadLetterId, long lastLogId) {}
+
+    Diagnostics(Counters counters) {
+        lastDeadLetterId = counters.lastDeadLetterId();
+        lastLogId = counters.lastLogId();
+    }
+
+    Counters getCounters() {
+        return new Counters(lastDeadLetterId, lastLogId);
+    }
+
+    /** Returns the dead letters, whose ids are consecutive. */
+    public List<DeadLetter> getDeadLetters() {
+        return deadLetters;
+    }
+
+    public long getDeadLetterBytes() {
+        return deadLetterBytes;
+    }
+
+    public Collection<LogLine> getLogLines() {
+        return logLines;
+    }
+
+    public void addDeadLetter(String group, String subject, byte @Nullable [] record, HandlerError error) {
+        restoreDeadLetter(new DeadLetter(++lastDeadLetterId, group, subject, record, error));
+    }
+
+    void restoreDeadLetter(DeadLetter letter) {
+        deadLetters.add(letter);
+        deadLetterBytes += measureDeadLetter(letter);
+    }
+
+    /** Returns the number of deleted letters. */
+    public int deleteDeadLetters() {
+        int count = deadLetters.size();
+        deadLetters = new ArrayList<>();
+        deadLetterBytes = 0;
+        return count;
+    }
+
+    /** Adds a line, and drops the oldest others while the lines exceed {@code budgetBytes}. */
+    public void addLogLine(long timeMs, String group, String text, long budgetBytes) {
+        String truncated =
+                text.length() > MAX_LOG_BYTES / 4 ? text.substring(0, MAX_LOG_BYTES / 4) + " [truncated]" : text;
+        restoreLogLine(new LogLine(++lastLogId, timeMs, group, truncated));
+        while (logBytes > Math.min(MAX_LOG_BYTES, budgetBytes) && logLines.size() > 1) {
+            removeOldestLogLine();
+        }
+    }
+
+    void restoreLogLine(LogLine line) {
+        logLines.add(line);
+        logBytes += OVERHEAD_BYTES + line.text().length();
+    }
+
+    void expireLogLines(long timeMs) {
+        while (!logLines.isEmpty() && logLines.getFirst().timeMs() < timeMs - LOG_RETENTION_MINUTES * 60_000L) {
+            removeOldestLogLine();
+        }
+    }
+
+    public static long measureDeadLetter(DeadLetter letter) {
+        byte[] record = letter.record();
+        return (long) OVERHEAD_BYTES
+                + (record == null ? 0 : record.length)
+                + letter.error().message().length()
+                + letter.error().stack().length();
+    }
+
+    private void removeOldestLogLine() {
+        logBytes -= OVERHEAD_BYTES + logLines.removeFirst().text().length();
+    }
+}

@@ -1,0 +1,18 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import java.nio.charset.StandardCharsets;
+
+/** The header of a stored event. For an expiration, the name is the timer's and the sequence is its generation. */
+public record Event(Handler kind, long acceptedAtMs, long sequence, String name) {
+    static Event parse(byte[] record) {
+        int kindAndNameLength = LittleEndian.getInt(record, EventRecord.KIND);
+        return new Event(
+                Handler.values()[kindAndNameLength & 0xffff],
+                LittleEndian.getLong(record, EventRecord.ACCEPTED_AT_MS),
+                LittleEndian.getLong(record, EventRecord.SEQUENCE),
+                new String(record, EventRecord.HEADER_BYTES, kindAndNameLength >>> 16, StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,167 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.HandlerError;
+import io.postrider.protocol.model.RequestId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handler group attached to a mailbox.
+ *
+ * <p>Attach, replace and detach are positions in the mailbox's order. The group runs the corresponding handler when its
+ * cursor reaches that position, before the event there.
+ */
+public final class Group extends GroupExecution {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    public final Mailbox mailbox;
+    public final int id;
+    public GroupDefinition definition;
+    /** The offset of the first event whose handling is not committed. */
+    public long cursor;
+    /** A commit record applies only if it names this version as its predecessor. */
+    public long version;
+    /** Null until the attach handler has committed. */
+    public @Nullable Briefcase briefcase;
+    /** The number of failed attempts at the cursor. */
+    public int failureCount;
+    /** Non-null while the group is suspended. */
+    public @Nullable HandlerError error;
+    /** The requests that wait for the final briefcase. */
+    public List<RequestId> detachRequests = List.of();
+
+    private List<Replacement> replacements = List.of();
+    private long detachOffset = NEVER;
+    private long stopOffset;
+    private @Nullable Map<String, Timer> timers;
+
+    /** New code that takes over at {@code offset}. */
+    public record Replacement(long offset, GroupDefinition definition) {}
+
+    public Group(Mailbox mailbox, int id, GroupDefinition definition, long cursor) {
+        this.mailbox = mailbox;
+        this.id = id;
+        this.definition = definition;
+        this.cursor = cursor;
+    }
+
+    public String getName() {
+        return definition.name();
+    }
+
+    /** Returns the offset at which the attach, replace or detach handler is due, or {@link #NEVER}. */
+    public long getStopOffset() {
+        return stopOffset;
+    }
+
+    /** Returns the handler that is due at the stop offset. */
+    public Handler getStopHandler() {
+        if (briefcase == null) {
+            return Handler.ATTACH;
+        }
+        return replacements.isEmpty() || replacements.getFirst().offset() > stopOffset
+                ? Handler.DETACH
+                : Handler.REPLACE;
+    }
+
+    /** Returns whether all events below {@code offset}, and all lifecycle handlers up to it, are committed. */
+    public boolean hasCommitted(long offset) {
+        return cursor >= offset && stopOffset > offset;
+    }
+
+    public List<Replacement> getReplacements() {
+        return replacements;
+    }
+
+    public void setReplacements(List<Replacement> value) {
+        replacements = List.copyOf(value);
+        updateStopOffset();
+    }
+
+    /** Returns the definition after all pending replacements. */
+    public GroupDefinition getLatestDefinition() {
+        return replacements.isEmpty() ? definition : replacements.getLast().definition();
+    }
+
+    public boolean isDetaching() {
+        return detachOffset != NEVER;
+    }
+
+    public long getDetachOffset() {
+        return detachOffset;
+    }
+
+    public void setDetachOffset(long offset) {
+        detachOffset = offset;
+        updateStopOffset();
+    }
+
+    /** Returns whether the leader has an event or lifecycle handler to run, or a commit to obtain. */
+    public boolean hasWork() {
+        return error == null
+                && !removed
+                && (executedOffset < mailbox.inbox.getNextOffset()
+                        || stopOffset <= executedOffset
+                        || (proposedOffset < commitTargetOffset && hasUncommittedRuns()));
+    }
+
+    /** Returns an offset below which the leader has run, or is running, every event. */
+    public long getStartedOffset() {
+        return runningLaneIndex == NONE ? executedOffset : Math.min(executedOffset + 1, mailbox.inbox.getNextOffset());
+    }
+
+    public void changeBriefcase(BriefcaseChange change) {
+        Briefcase target = briefcase;
+        if (target == null) {
+            target = new Briefcase();
+            briefcase = target;
+            updateStopOffset();
+        }
+        target.apply(change);
+        if (mailbox.changeTracker != null) {
+            mailbox.changeTracker.recordBriefcaseChange(id, change);
+        }
+    }
+
+    public Collection<Timer> getTimers() {
+        return timers == null ? List.of() : timers.values();
+    }
+
+    /** Returns the timer unless it has been cancelled or set again since {@code generation}. */
+    public @Nullable Timer findTimer(String name, long generation) {
+        Timer timer = timers == null ? null : timers.get(name);
+        return timer != null && timer.generation() == generation ? timer : null;
+    }
+
+    public void putTimer(Timer timer) {
+        if (timers == null) {
+            timers = new TreeMap<>();
+        }
+        timers.put(timer.name(), timer);
+    }
+
+    public void removeTimer(String name) {
+        if (timers != null) {
+            timers.remove(name);
+        }
+    }
+
+    void setTimers(List<Timer> value) {
+        timers = null;
+        value.forEach(this::putTimer);
+    }
+
+    private void updateStopOffset() {
+        stopOffset = briefcase == null
+                ? 0
+                : Math.min(
+                        detachOffset,
+                        replacements.isEmpty() ? NEVER : replacements.getFirst().offset());
+    }
+}

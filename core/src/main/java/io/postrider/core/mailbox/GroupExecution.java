@@ -1,0 +1,52 @@
+package io.postrider.core.mailbox;
+
+/**
+ * The part of a group that only the leader's scheduler uses. It is not replicated.
+ *
+ * <p>It is a superclass and not a separate object, which saves a cache miss for each handler task.
+ */
+public abstract class GroupExecution {
+    public static final int NONE = -1;
+
+    /** The index of the lane that runs this group. */
+    public int laneIndex;
+    /** The worker slot with the live briefcase, or {@link #NONE}. */
+    public int slot = NONE;
+    /** The lane whose current batch has a task of this group, or {@link #NONE}. */
+    public int runningLaneIndex = NONE;
+    /** The lane whose queue holds this group, or {@link #NONE}. */
+    public int queuedLaneIndex = NONE;
+    /** The events below this offset have run. */
+    public long executedOffset;
+    /** The cursor once all proposed commits have applied. */
+    public long proposedOffset;
+    /** The version once all proposed commits have applied. */
+    public long proposedVersion;
+    /** Runs below this offset are committed without delay. */
+    public long commitTargetOffset;
+    /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
+    public long stepStartOffset;
+
+    public long stepEndOffset;
+    /** The largest run count of the next task, or 0 for no limit. */
+    public int runLimit;
+
+    public boolean awaitsAgeCommit;
+    /** Whether the group has been detached or has left the shard. Queues may still refer to it. */
+    public boolean removed;
+    /** When the timers are next examined. */
+    public long timerWakeMs = Long.MAX_VALUE;
+
+    /** Forgets the scheduler of an earlier term. */
+    public void clearExecution() {
+        laneIndex = 0;
+        slot = NONE;
+        queuedLaneIndex = NONE;
+        awaitsAgeCommit = false;
+        timerWakeMs = Long.MAX_VALUE;
+    }
+
+    public boolean hasUncommittedRuns() {
+        return executedOffset != proposedOffset;
+    }
+}

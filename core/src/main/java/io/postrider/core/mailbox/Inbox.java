@@ -1,0 +1,183 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import java.nio.charset.StandardCharsets;
+
+/** The retained events of a mailbox: a ring of {@link MessageStore} references, indexed by offset. */
+public final class Inbox {
+    private static final long[] EMPTY = new long[0];
+    private static final int MIN_CAPACITY = 8;
+
+    private final MessageStore store;
+    private long[] ring = EMPTY;
+    private long firstOffset;
+    private long nextOffset;
+    private long byteCount;
+    private long compactedOffset;
+
+    Inbox(MessageStore store) {
+        this.store = store;
+    }
+
+    public long getFirstOffset() {
+        return firstOffset;
+    }
+
+    public long getNextOffset() {
+        return nextOffset;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    public long getReference(long offset) {
+        return ring[getIndex(offset)];
+    }
+
+    public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+        addReference(store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength));
+    }
+
+    public void addEvent(Event event) {
+        addReference(storeEvent(event, Slice.EMPTY.array()));
+    }
+
+    /** Returns the record of an event that is not added to the inbox. */
+    public byte[] encodeRecord(Event event, byte[] body) {
+        long reference = storeEvent(event, body);
+        byte[] record = copyRecord(reference);
+        store.release(reference);
+        return record;
+    }
+
+    void addRecords(Slice records) {
+        int end = records.offset() + records.length();
+        for (int position = records.offset(); position < end; ) {
+            int length = LittleEndian.getInt(records.array(), position + EventRecord.LENGTH);
+            addReference(store.addRecord(records.array(), position, length));
+            position += length;
+        }
+    }
+
+    /** Returns the offset of the first message from {@code fromOffset}, or the end. */
+    public long findMessage(long fromOffset) {
+        long offset = fromOffset;
+        while (offset < nextOffset && !store.isMessage(getReference(offset))) {
+            offset++;
+        }
+        return offset;
+    }
+
+    public long countMessages(long fromOffset, long endOffset) {
+        long count = 0;
+        for (long offset = fromOffset; offset < endOffset; offset++) {
+            count += store.isMessage(getReference(offset)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    public byte[] readRecord(long offset) {
+        return copyRecord(getReference(offset));
+    }
+
+    public Event readEvent(long offset) {
+        return Event.parse(readRecord(offset));
+    }
+
+    /** Releases the events below {@code offset}. An offset past the end leaves the inbox empty at that offset. */
+    public void releaseBefore(long offset) {
+        for (long end = Math.min(offset, nextOffset); firstOffset < end; firstOffset++) {
+            byteCount -= store.release(getReference(firstOffset));
+        }
+        if (offset > nextOffset) {
+            firstOffset = offset;
+            nextOffset = offset;
+        }
+    }
+
+    public void clear() {
+        releaseBefore(nextOffset);
+    }
+
+    /** Returns a copy that shares the records, and that is readable for as long as the store stays pinned. */
+    public Inbox createView() {
+        Inbox view = new Inbox(store);
+        view.ring = firstOffset == nextOffset ? EMPTY : ring.clone();
+        view.firstOffset = firstOffset;
+        view.nextOffset = nextOffset;
+        return view;
+    }
+
+    /** Copies the events from {@code fromOffset} until {@code maxBytes} or the end is reached. */
+    public MailboxPart.Events readEvents(long fromOffset, int maxBytes) {
+        long endOffset = fromOffset;
+        int length = 0;
+        while (endOffset < nextOffset && length < maxBytes) {
+            length += store.getLength(getReference(endOffset++));
+        }
+        ByteWriter records = new ByteWriter(length);
+        for (long offset = fromOffset; offset < endOffset; offset++) {
+            store.copyRecord(getReference(offset), records);
+        }
+        return new MailboxPart.Events(fromOffset, endOffset, records.toSlice());
+    }
+
+    /** Moves events out of sparse pages, visiting each once between two calls of {@link #trim}. */
+    public void compact() {
+        compactedOffset = Math.max(compactedOffset, firstOffset);
+        for (; compactedOffset < nextOffset && store.isOld(getReference(compactedOffset)); compactedOffset++) {
+            ring[getIndex(compactedOffset)] = store.compact(getReference(compactedOffset));
+        }
+    }
+
+    /** Frees the capacity that an earlier backlog left. */
+    public void trim() {
+        compactedOffset = firstOffset;
+        int size = (int) (nextOffset - firstOffset);
+        if (ring.length > 8 * Math.max(size, MIN_CAPACITY)) {
+            resize(Integer.highestOneBit(Math.max(size, MIN_CAPACITY)) * 2);
+        }
+    }
+
+    private long storeEvent(Event event, byte[] body) {
+        return store.addEvent(
+                event.kind(),
+                event.acceptedAtMs(),
+                event.sequence(),
+                event.name().getBytes(StandardCharsets.UTF_8),
+                body,
+                0,
+                body.length);
+    }
+
+    private byte[] copyRecord(long reference) {
+        ByteWriter record = new ByteWriter(store.getLength(reference));
+        store.copyRecord(reference, record);
+        return record.getArray();
+    }
+
+    private void addReference(long reference) {
+        if (nextOffset - firstOffset == ring.length) {
+            resize(Math.max(MIN_CAPACITY, ring.length * 2));
+        }
+        ring[getIndex(nextOffset++)] = reference;
+        byteCount += store.getLength(reference);
+    }
+
+    private void resize(int capacity) {
+        long[] resized = new long[capacity];
+        for (long offset = firstOffset; offset < nextOffset; offset++) {
+            resized[(int) offset & (capacity - 1)] = getReference(offset);
+        }
+        ring = resized;
+    }
+
+    private int getIndex(long offset) {
+        return (int) offset & (ring.length - 1);
+    }
+}

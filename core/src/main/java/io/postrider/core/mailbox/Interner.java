@@ -1,0 +1,77 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.SenderIdentity;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Shares equal group definitions and sender identities among the mailboxes of a shard. It is only a cache. */
+public final class Interner {
+    private Map<Object, Object> current = new HashMap<>();
+    private Map<Object, Object> previous = new HashMap<>();
+    private @Nullable GroupCode lastCode;
+    private String lastCodeHash = "";
+
+    private record DefinitionKey(
+            String name, String codeHash, @Nullable ByteBuffer params, GroupSpec.ErrorPolicy onError, int timeoutMs) {}
+
+    /** Resolves the omitted options of {@code spec} from {@code replaced}, or else from the defaults. */
+    public GroupDefinition define(GroupSpec spec, @Nullable GroupDefinition replaced, Limits limits) {
+        if (spec.code() != lastCode) {
+            lastCodeHash = spec.code().computeHash();
+            lastCode = spec.code();
+        }
+        int defaultTimeoutMs = replaced == null ? limits.handlerTimeoutMs() : replaced.timeoutMs();
+        return internDefinition(new GroupDefinition(
+                spec.name(),
+                lastCodeHash,
+                spec.code(),
+                spec.params() != null || replaced == null ? spec.params() : replaced.params(),
+                Objects.requireNonNullElse(
+                        spec.onError(), replaced == null ? GroupSpec.ErrorPolicy.SUSPEND : replaced.onError()),
+                spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs()));
+    }
+
+    GroupDefinition internDefinition(GroupDefinition definition) {
+        byte[] params = definition.params();
+        GroupCode code = intern(definition.codeHash(), definition::code);
+        return intern(
+                new DefinitionKey(
+                        definition.name(),
+                        definition.codeHash(),
+                        params == null ? null : ByteBuffer.wrap(params),
+                        definition.onError(),
+                        definition.timeoutMs()),
+                () -> new GroupDefinition(
+                        definition.name(),
+                        definition.codeHash(),
+                        code,
+                        params,
+                        definition.onError(),
+                        definition.timeoutMs()));
+    }
+
+    public Channel.Sender internSender(SenderIdentity identity) {
+        return intern(
+                identity, () -> new Channel.Sender(identity, identity.name().getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** Drops the entries that were not used since the previous call. */
+    public void evictUnused() {
+        previous = current;
+        current = new HashMap<>();
+    }
+
+    @SuppressWarnings("unchecked")
+    private <T> T intern(Object key, Supplier<T> factory) {
+        return (T) current.computeIfAbsent(key, _ -> Objects.requireNonNullElseGet(previous.get(key), factory));
+    }
+}

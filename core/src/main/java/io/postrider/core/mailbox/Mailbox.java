@@ -1,0 +1,246 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.Operation;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one mailbox. All of it is replicated and travels with a move, except where a field says otherwise. */
+public final class Mailbox {
+    private static final Group[] NO_GROUPS = new Group[0];
+    private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
+
+    public final long id;
+    public final String name;
+    public final Inbox inbox;
+    public final ChannelTable channels = new ChannelTable();
+    public final RequestLog requests = new RequestLog();
+
+    /** Increases with each move. */
+    public long epoch = 1;
+
+    public Group[] groups = NO_GROUPS;
+    public List<Subscription> subscriptions = List.of();
+    /** The first move is in progress and has the id {@link #moveId}. */
+    public List<PendingMove> moves = List.of();
+
+    public long moveId;
+    /** While the mailbox has no consumer, the events from this offset are retained for the next one. */
+    public long retainedOffset;
+
+    public int lastChannelId;
+    public int lastGroupId;
+    public long lastTimerGeneration;
+    public boolean deleting;
+    public @Nullable String controller;
+    public @Nullable Outbox outbox;
+    public @Nullable Diagnostics diagnostics;
+
+    /** The last snapshot of this replica that needs nothing more from this mailbox. Not replicated. */
+    public int snapshotNumber;
+    /** Whether the leader's scheduler knows of new events. Not replicated. */
+    public boolean scheduled;
+    /** Whether an operation on the leader waits for a change. Not replicated. */
+    public boolean watched;
+    /** Set on the leader while a move copies this mailbox. Not replicated. */
+    public @Nullable ChangeTracker changeTracker;
+
+    private @Nullable Channel lastUsedChannel;
+
+    public Mailbox(long id, String name, MessageStore store) {
+        this.id = id;
+        this.name = name;
+        inbox = new Inbox(store);
+    }
+
+    public @Nullable Channel findChannel(int channelId) {
+        Channel channel = lastUsedChannel;
+        if (channel == null || channel.id != channelId) {
+            channel = channels.findById(channelId);
+            lastUsedChannel = channel;
+        }
+        return channel;
+    }
+
+    public void putChannel(Channel channel) {
+        channels.put(channel);
+        lastUsedChannel = channel;
+        recordChannelChange(channel.id);
+    }
+
+    public void removeChannel(int channelId) {
+        channels.remove(channelId);
+        lastUsedChannel = null;
+        recordChannelChange(channelId);
+    }
+
+    public void recordChannelChange(int channelId) {
+        if (changeTracker != null) {
+            changeTracker.recordChannelChange(channelId);
+        }
+    }
+
+    public @Nullable Group findGroup(int groupId) {
+        for (Group group : groups) {
+            if (group.id == groupId) {
+                return group;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Group findGroup(String groupName) {
+        for (Group group : groups) {
+            if (group.getName().equals(groupName)) {
+                return group;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Group findSuspendedGroup() {
+        for (Group group : groups) {
+            if (group.error != null) {
+                return group;
+            }
+        }
+        return null;
+    }
+
+    public void addGroup(Group group) {
+        groups = ImmutableLists.append(List.of(groups), group).toArray(NO_GROUPS);
+    }
+
+    public void removeGroup(Group group) {
+        groups = ImmutableLists.remove(List.of(groups), group).toArray(NO_GROUPS);
+    }
+
+    /** Returns whether an event of this kind, added now, would run a handler. */
+    public boolean hasHandler(Handler handler) {
+        for (Group group : groups) {
+            if (!group.isDetaching() && group.getLatestDefinition().code().hasHandler(handler)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code operation} attaches a group whose namesake must first finish detaching. */
+    public boolean isBlockedByDetach(Operation operation) {
+        if (operation instanceof Operation.AttachGroups attach && !deleting) {
+            for (GroupSpec spec : attach.groups()) {
+                Group group = findGroup(spec.name());
+                if (group != null && group.isDetaching() && group.error == null) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    public boolean isMoving(long expectedMoveId) {
+        return moveId == expectedMoveId && !moves.isEmpty();
+    }
+
+    public @Nullable Subscription findSubscription(String subscriptionName) {
+        for (Subscription subscription : subscriptions) {
+            if (subscription.name().equals(subscriptionName)) {
+                return subscription;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the offset at which a new group or durable subscription starts. */
+    public long getStartOffset() {
+        for (Group group : groups) {
+            if (!group.isDetaching()) {
+                return inbox.getNextOffset();
+            }
+        }
+        for (Subscription subscription : subscriptions) {
+            if (!subscription.temporary()) {
+                return inbox.getNextOffset();
+            }
+        }
+        return retainedOffset;
+    }
+
+    /** Releases the events that every cursor has passed. */
+    public void releaseConsumedEvents() {
+        long offset = getStartOffset();
+        for (Group group : groups) {
+            offset = Math.min(offset, group.cursor);
+        }
+        for (int index = 0; index < subscriptions.size(); index++) {
+            offset = Math.min(offset, subscriptions.get(index).cursor());
+        }
+        inbox.releaseBefore(offset);
+    }
+
+    public Outbox getOrCreateOutbox() {
+        if (outbox == null) {
+            outbox = new Outbox(new Outbox.Counters(0, 0, 0, 0, 0));
+        }
+        return outbox;
+    }
+
+    public Diagnostics getOrCreateDiagnostics() {
+        if (diagnostics == null) {
+            diagnostics = new Diagnostics(new Diagnostics.Counters(0, 0));
+        }
+        return diagnostics;
+    }
+
+    public Collection<Route> getRoutes() {
+        return outbox == null ? List.of() : outbox.routes.values();
+    }
+
+    public long getOutboxBytes() {
+        return outbox == null ? 0 : outbox.getByteCount();
+    }
+
+    /** Returns the size of the outbox and the dead letters. The groups pause while it exceeds the limit. */
+    public long getUndeliveredBytes() {
+        return getOutboxBytes() + (diagnostics == null ? 0 : diagnostics.getDeadLetterBytes());
+    }
+
+    public List<DeadLetter> getDeadLetters() {
+        return diagnostics == null ? List.of() : diagnostics.getDeadLetters();
+    }
+
+    /** Advances the idle time of channels, requests and temporary subscriptions by one minute, and drops expired ones. */
+    public void sweep(long timeMs, int maxIdleMinutes) {
+        List<Channel> channelList = channels.asList();
+        for (int index = channelList.size() - 1; index >= 0; index--) {
+            if (channelList.get(index).sweep(maxIdleMinutes)) {
+                removeChannel(channelList.get(index).id);
+            }
+        }
+        requests.sweep(maxIdleMinutes);
+        if (diagnostics != null) {
+            diagnostics.expireLogLines(timeMs);
+        }
+        if (!subscriptions.isEmpty()) {
+            subscriptions = subscriptions.stream()
+                    .map(this::ageSubscription)
+                    .filter(subscription -> subscription.idleMinutes() <= TEMPORARY_SUBSCRIPTION_MINUTES)
+                    .toList();
+            releaseConsumedEvents();
+        }
+        inbox.trim();
+    }
+
+    /** A reader that has nothing to acknowledge is not idle, and its subscription retains nothing. */
+    private Subscription ageSubscription(Subscription subscription) {
+        if (!subscription.temporary()) {
+            return subscription;
+        }
+        long cursor = inbox.findMessage(subscription.cursor());
+        return new Subscription(
+                subscription.name(), cursor, true, cursor < inbox.getNextOffset() ? subscription.idleMinutes() + 1 : 0);
+    }
+}

@@ -1,0 +1,93 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.GroupDefinition;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Applies the parts that a {@link MailboxWriter} produced, in their order. */
+public final class MailboxAssembler {
+    private final Interner interner;
+    private final Map<Integer, GroupDefinition> definitions = new HashMap<>();
+
+    public MailboxAssembler(Interner interner) {
+        this.interner = interner;
+    }
+
+    public void applyPart(Mailbox mailbox, MailboxPart part) {
+        switch (part) {
+            case MailboxPart.Header header -> applyHeader(mailbox, header);
+            case MailboxPart.BriefcaseUpdate update ->
+                Objects.requireNonNull(mailbox.findGroup(update.groupId())).changeBriefcase(update.change());
+            case MailboxPart.Channels channels ->
+                channels.channels()
+                        .forEach(
+                                image -> mailbox.putChannel(new Channel(image, interner.internSender(image.sender()))));
+            case MailboxPart.RemovedChannels removed -> removed.channelIds().forEach(mailbox::removeChannel);
+            case MailboxPart.Events events -> {
+                if (events.firstOffset() > mailbox.inbox.getNextOffset()) {
+                    // The source consumed events faster than it copied them.
+                    mailbox.inbox.releaseBefore(events.firstOffset());
+                }
+                mailbox.inbox.addRecords(events.records());
+            }
+            case MailboxPart.Requests requests -> requests.entries().forEach(mailbox.requests::restore);
+            case MailboxPart.OutboxRoutes routes -> {
+                Outbox outbox = new Outbox(routes.counters());
+                routes.routes().forEach(image -> outbox.routes.put(image.destination(), new Route(image)));
+                mailbox.outbox = outbox;
+            }
+            case MailboxPart.OutboxEntries entries -> entries.entries().forEach(mailbox.getOrCreateOutbox()::restore);
+            case MailboxPart.Log log -> {
+                mailbox.diagnostics = new Diagnostics(log.counters());
+                log.lines().forEach(mailbox.diagnostics::restoreLogLine);
+            }
+            case MailboxPart.DeadLetters letters ->
+                letters.letters().forEach(mailbox.getOrCreateDiagnostics()::restoreDeadLetter);
+        }
+    }
+
+    private void applyHeader(Mailbox mailbox, MailboxPart.Header header) {
+        mailbox.epoch = header.epoch();
+        mailbox.inbox.releaseBefore(header.firstOffset());
+        mailbox.retainedOffset = header.retainedOffset();
+        mailbox.moveId = header.moveId();
+        mailbox.lastChannelId = header.lastChannelId();
+        mailbox.lastGroupId = header.lastGroupId();
+        mailbox.lastTimerGeneration = header.lastTimerGeneration();
+        mailbox.deleting = header.deleting();
+        mailbox.controller = header.controller();
+        mailbox.subscriptions = List.copyOf(header.subscriptions());
+        mailbox.moves = List.copyOf(header.moves());
+        Group[] groups = new Group[header.groups().size()];
+        Arrays.setAll(groups, index -> restoreGroup(mailbox, header.groups().get(index)));
+        mailbox.groups = groups;
+    }
+
+    private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {
+        Group group = new Group(mailbox, image.id(), resolveDefinition(image.definition()), image.cursor());
+        Group earlierCopy = mailbox.findGroup(image.id());
+        group.briefcase = earlierCopy == null ? null : earlierCopy.briefcase;
+        group.version = image.version();
+        group.failureCount = image.failureCount();
+        group.error = image.error();
+        group.detachRequests = List.copyOf(image.detachRequests());
+        group.setDetachOffset(image.detachOffset());
+        group.setReplacements(image.replacements().stream()
+                .map(replacement ->
+                        new Group.Replacement(replacement.offset(), resolveDefinition(replacement.definition())))
+                .toList());
+        group.setTimers(image.timers());
+        return group;
+    }
+
+    private GroupDefinition resolveDefinition(MailboxPart.DefinitionReference reference) {
+        GroupDefinition definition = reference.definition();
+        if (definition != null) {
+            definitions.put(reference.index(), interner.internDefinition(definition));
+        }
+        return Objects.requireNonNull(definitions.get(reference.index()));
+    }
+}

@@ -1,0 +1,72 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.HandlerError;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.RequestId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A piece of a mailbox's state. Snapshots and moves are sequences of parts, beginning with a {@link Header}.
+ *
+ * <p>Headers, briefcases, channels and events may be repeated to bring an earlier copy up to date. The other parts
+ * occur once, at the end.
+ */
+public sealed interface MailboxPart {
+    Codec<MailboxPart> CODEC = Codec.of(MailboxPart.class);
+
+    record Header(
+            long epoch,
+            long firstOffset,
+            long retainedOffset,
+            long moveId,
+            int lastChannelId,
+            int lastGroupId,
+            long lastTimerGeneration,
+            boolean deleting,
+            @Nullable String controller,
+            List<GroupImage> groups,
+            List<Subscription> subscriptions,
+            List<PendingMove> moves)
+            implements MailboxPart {}
+
+    record BriefcaseUpdate(int groupId, BriefcaseChange change) implements MailboxPart {}
+
+    record Channels(List<Channel.Image> channels) implements MailboxPart {}
+
+    record RemovedChannels(List<Integer> channelIds) implements MailboxPart {}
+
+    record Events(long firstOffset, long nextOffset, Slice records) implements MailboxPart {}
+
+    record Requests(List<RequestLog.Entry> entries) implements MailboxPart {}
+
+    record OutboxRoutes(Outbox.Counters counters, List<Route.Image> routes) implements MailboxPart {}
+
+    record OutboxEntries(List<OutboxEntry> entries) implements MailboxPart {}
+
+    record Log(Diagnostics.Counters counters, List<LogLine> lines) implements MailboxPart {}
+
+    record DeadLetters(List<DeadLetter> letters) implements MailboxPart {}
+
+    record GroupImage(
+            int id,
+            DefinitionReference definition,
+            long cursor,
+            long version,
+            int failureCount,
+            @Nullable HandlerError error,
+            long detachOffset,
+            List<RequestId> detachRequests,
+            List<ReplacementImage> replacements,
+            List<Timer> timers) {}
+
+    record ReplacementImage(long offset, DefinitionReference definition) {}
+
+    /** The definition is present at the first use of {@code index} by one {@link MailboxWriter}. */
+    record DefinitionReference(int index, @Nullable GroupDefinition definition) {}
+}

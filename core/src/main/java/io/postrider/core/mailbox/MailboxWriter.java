@@ -1,0 +1,155 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.MailboxPart.DefinitionReference;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** Captures everything but the events of mailboxes as parts, which later changes do not affect. */
+public final class MailboxWriter {
+    static final int CHANNEL_BYTES = 48;
+
+    private final IdentityHashMap<GroupDefinition, Integer> definitionIndexes = new IdentityHashMap<>();
+    private final int partBytes;
+    private final Consumer<MailboxPart> output;
+
+    public MailboxWriter(int partBytes, Consumer<MailboxPart> output) {
+        this.partBytes = partBytes;
+        this.output = output;
+    }
+
+    /** Returns the approximate size of the parts that a move can copy in advance. */
+    public static long estimateBulkBytes(Mailbox mailbox) {
+        long byteCount = mailbox.inbox.getByteCount()
+                + (long) CHANNEL_BYTES * mailbox.channels.asList().size();
+        for (Group group : mailbox.groups) {
+            byteCount += group.briefcase == null ? 0 : group.briefcase.getByteCount();
+        }
+        return byteCount;
+    }
+
+    /** Writes the header, briefcases and channels. */
+    public void writeBulk(Mailbox mailbox) {
+        writeHeader(mailbox);
+        for (Group group : mailbox.groups) {
+            if (group.briefcase != null) {
+                writeBriefcase(group.id, group.briefcase.read());
+            }
+        }
+        writeChannels(mailbox.channels.asList());
+    }
+
+    /** Writes the parts that occur once. */
+    public void writeRemainder(Mailbox mailbox) {
+        writeList(mailbox.requests.getEntries(), _ -> 64, MailboxPart.Requests::new);
+        Outbox outbox = mailbox.outbox;
+        if (outbox != null) {
+            List<Route.Image> routes = new ArrayList<>();
+            List<OutboxEntry> entries = new ArrayList<>(outbox.getControls());
+            for (Route route : outbox.routes.values()) {
+                routes.add(route.toImage());
+                entries.addAll(route.entries);
+            }
+            output.accept(new MailboxPart.OutboxRoutes(outbox.getCounters(), routes));
+            writeList(entries, OutboxEntry::getByteCount, MailboxPart.OutboxEntries::new);
+        }
+        Diagnostics diagnostics = mailbox.diagnostics;
+        if (diagnostics != null) {
+            output.accept(new MailboxPart.Log(diagnostics.getCounters(), List.copyOf(diagnostics.getLogLines())));
+            writeList(diagnostics.getDeadLetters(), Diagnostics::measureDeadLetter, MailboxPart.DeadLetters::new);
+        }
+    }
+
+    void writeHeader(Mailbox mailbox) {
+        List<MailboxPart.GroupImage> groups = new ArrayList<>();
+        for (Group group : mailbox.groups) {
+            DefinitionReference definition = createReference(group.definition);
+            List<MailboxPart.ReplacementImage> replacements = new ArrayList<>();
+            for (Group.Replacement replacement : group.getReplacements()) {
+                replacements.add(new MailboxPart.ReplacementImage(
+                        replacement.offset(), createReference(replacement.definition())));
+            }
+            groups.add(new MailboxPart.GroupImage(
+                    group.id,
+                    definition,
+                    group.cursor,
+                    group.version,
+                    group.failureCount,
+                    group.error,
+                    group.getDetachOffset(),
+                    group.detachRequests,
+                    replacements,
+                    List.copyOf(group.getTimers())));
+        }
+        output.accept(new MailboxPart.Header(
+                mailbox.epoch,
+                mailbox.inbox.getFirstOffset(),
+                mailbox.retainedOffset,
+                mailbox.moveId,
+                mailbox.lastChannelId,
+                mailbox.lastGroupId,
+                mailbox.lastTimerGeneration,
+                mailbox.deleting,
+                mailbox.controller,
+                groups,
+                mailbox.subscriptions,
+                mailbox.moves));
+    }
+
+    void writeBriefcase(int groupId, BriefcaseChange change) {
+        if (!(change instanceof BriefcaseChange.Patch patch)) {
+            output.accept(new MailboxPart.BriefcaseUpdate(groupId, change));
+            return;
+        }
+        if (patch.reset()) {
+            output.accept(new MailboxPart.BriefcaseUpdate(groupId, new BriefcaseChange.Patch(true, List.of())));
+        }
+        writeList(
+                patch.keys(),
+                Briefcase::measureKey,
+                keys -> new MailboxPart.BriefcaseUpdate(groupId, new BriefcaseChange.Patch(false, keys)));
+    }
+
+    void writeChannels(List<Channel> channels) {
+        List<Channel.Image> images = new ArrayList<>(channels.size());
+        for (Channel channel : channels) {
+            images.add(channel.toImage());
+        }
+        writeList(images, _ -> CHANNEL_BYTES, MailboxPart.Channels::new);
+    }
+
+    void writeRemovedChannels(List<Integer> channelIds) {
+        writeList(channelIds, _ -> Integer.BYTES, MailboxPart.RemovedChannels::new);
+    }
+
+    private DefinitionReference createReference(GroupDefinition definition) {
+        Integer index = definitionIndexes.putIfAbsent(definition, definitionIndexes.size());
+        return index == null
+                ? new DefinitionReference(definitionIndexes.size() - 1, definition)
+                : new DefinitionReference(index, null);
+    }
+
+    private <T> void writeList(
+            Collection<T> elements, ToLongFunction<T> sizeFunction, Function<List<T>, MailboxPart> partFactory) {
+        List<T> partElements = new ArrayList<>();
+        long byteCount = 0;
+        for (T element : elements) {
+            partElements.add(element);
+            byteCount += sizeFunction.applyAsLong(element);
+            if (byteCount >= partBytes) {
+                output.accept(partFactory.apply(partElements));
+                partElements = new ArrayList<>();
+                byteCount = 0;
+            }
+        }
+        if (!partElements.isEmpty()) {
+            output.accept(partFactory.apply(partElements));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.log.PageAllocator;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event records of one shard replica, packed into pages outside the heap.
+ *
+ * <p>A reference is a long with the page index, position and length, so inboxes hold no objects for the garbage
+ * collector to trace. References are local to the replica. A page is released with its last record.
+ */
+public final class MessageStore {
+    private static final int FIELD_BITS = 20;
+    private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+    private static final long NOT_MESSAGE = Long.MIN_VALUE;
+    private static final int MIN_SPARSE_PAGES = 8;
+
+    private final PageAllocator allocator;
+    private final int pageBytes;
+    private final List<@Nullable Page> pages = new ArrayList<>();
+    private final IntArrayList freeIndexes = new IntArrayList();
+    private @Nullable Page appendPage;
+    private @Nullable Page compactionPage;
+    private long liveBytes;
+    private boolean pinned;
+
+    private static final class Page {
+        final int index;
+        final ByteBuffer buffer;
+        int usedBytes;
+        int liveBytes;
+        int age;
+        boolean pinned;
+        boolean sparse;
+
+        Page(int index, ByteBuffer buffer) {
+            this.index = index;
+            this.buffer = buffer;
+        }
+    }
+
+    public MessageStore(PageAllocator allocator) {
+        this.allocator = allocator;
+        pageBytes = allocator.getPageBytes();
+    }
+
+    public long getLiveBytes() {
+        return liveBytes;
+    }
+
+    long addEvent(
+            Handler kind, long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+        int length = EventRecord.HEADER_BYTES + sender.length + bodyLength;
+        long reference = allocate(length, false);
+        int position = getPosition(reference);
+        getPage(reference)
+                .buffer
+                .putInt(position + EventRecord.LENGTH, length)
+                .putInt(position + EventRecord.KIND, kind.ordinal() | (sender.length << 16))
+                .putLong(position + EventRecord.ACCEPTED_AT_MS, timeMs)
+                .putLong(position + EventRecord.SEQUENCE, sequence)
+                .put(position + EventRecord.HEADER_BYTES, sender)
+                .put(position + EventRecord.HEADER_BYTES + sender.length, body, bodyOffset, bodyLength);
+        return kind == Handler.MESSAGE ? reference : reference | NOT_MESSAGE;
+    }
+
+    long addRecord(byte[] source, int offset, int length) {
+        long reference = allocate(length, false);
+        getPage(reference).buffer.put(getPosition(reference), source, offset, length);
+        return source[offset + EventRecord.KIND] == Handler.MESSAGE.ordinal() ? reference : reference | NOT_MESSAGE;
+    }
+
+    public int getLength(long reference) {
+        int length = (int) reference & FIELD_MASK;
+        return length != 0 ? length : getPage(reference).usedBytes;
+    }
+
+    public boolean isMessage(long reference) {
+        return reference >= 0;
+    }
+
+    public void copyRecord(long reference, ByteWriter destination) {
+        int length = getLength(reference);
+        int position = destination.reserve(length);
+        getPage(reference).buffer.get(getPosition(reference), destination.getArray(), position, length);
+    }
+
+    /** Returns the length of the released record. */
+    int release(long reference) {
+        int length = getLength(reference);
+        Page page = getPage(reference);
+        page.liveBytes -= length;
+        liveBytes -= length;
+        releaseIfUnused(page);
+        return length;
+    }
+
+    /** While pinned, the references that existed at the call stay readable after their release. */
+    public void setPinned(boolean value) {
+        pinned = value;
+        for (Page page : pages) {
+            if (page != null) {
+                page.pinned = value;
+                releaseIfUnused(page);
+            }
+        }
+    }
+
+    /** Marks old pages that a few long-lived records occupy, and returns whether compaction is worthwhile. */
+    public boolean markSparsePages() {
+        int sparseCount = 0;
+        for (Page page : pages) {
+            if (page != null && page != appendPage && page != compactionPage) {
+                page.sparse = ++page.age > 1 && page.liveBytes < page.usedBytes / 3;
+                sparseCount += page.sparse ? 1 : 0;
+            }
+        }
+        return !pinned && sparseCount >= MIN_SPARSE_PAGES;
+    }
+
+    boolean isOld(long reference) {
+        Page page = getPage(reference);
+        return page.age > 1;
+    }
+
+    /** Copies a record out of a sparse page and returns its reference. */
+    long compact(long reference) {
+        Page source = getPage(reference);
+        if (!source.sparse) {
+            return reference;
+        }
+        int length = getLength(reference);
+        long copy = allocate(length, true);
+        getPage(copy).buffer.put(getPosition(copy), source.buffer, getPosition(reference), length);
+        release(reference);
+        return copy | (reference & NOT_MESSAGE);
+    }
+
+    public void clear() {
+        for (Page page : pages) {
+            if (page != null) {
+                allocator.releasePage(page.buffer);
+            }
+        }
+        pages.clear();
+        freeIndexes.clear();
+        appendPage = null;
+        compactionPage = null;
+        liveBytes = 0;
+    }
+
+    private long allocate(int length, boolean forCompaction) {
+        boolean dedicated = length > pageBytes / 4;
+        Page page = dedicated ? addPage(length) : forCompaction ? compactionPage : appendPage;
+        if (page == null || (!dedicated && page.usedBytes + length > pageBytes)) {
+            page = replaceOpenPage(page, forCompaction);
+        }
+        long reference = ((long) page.index << (2 * FIELD_BITS))
+                | ((long) page.usedBytes << FIELD_BITS)
+                | (dedicated ? 0 : length);
+        page.usedBytes += length;
+        page.liveBytes += length;
+        liveBytes += length;
+        return reference;
+    }
+
+    private Page replaceOpenPage(@Nullable Page previous, boolean forCompaction) {
+        Page page = addPage(pageBytes);
+        if (forCompaction) {
+            compactionPage = page;
+            page.age = 2;
+        } else {
+            appendPage = page;
+        }
+        if (previous != null) {
+            releaseIfUnused(previous);
+        }
+        return page;
+    }
+
+    private Page addPage(int byteCount) {
+        if (freeIndexes.isEmpty()) {
+            freeIndexes.add(pages.size());
+            pages.add(null);
+        }
+        Page page = new Page(freeIndexes.popInt(), allocator.allocatePage(byteCount));
+        pages.set(page.index, page);
+        return page;
+    }
+
+    private void releaseIfUnused(Page page) {
+        if (page.liveBytes == 0 && !page.pinned && page != appendPage && page != compactionPage) {
+            pages.set(page.index, null);
+            freeIndexes.add(page.index);
+            allocator.releasePage(page.buffer);
+        }
+    }
+
+    private Page getPage(long reference) {
+        return Objects.requireNonNull(pages.get((int) ((reference & ~NOT_MESSAGE) >>> (2 * FIELD_BITS))));
+    }
+
+    private static int getPosition(long reference) {
+        return (int) (reference >>> FIELD_BITS) & FIELD_MASK;
+    }
+}

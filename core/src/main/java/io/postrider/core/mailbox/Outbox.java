@@ -1,0 +1,142 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.Effect;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The undelivered effects of a mailbox's groups.
+ *
+ * <p>Sends to different destinations proceed independently. A control effect waits for all earlier effects and delays
+ * all later ones, so a handler can create a mailbox, send to it and delete it.
+ */
+public final class Outbox {
+    public final Map<String, Route> routes = new TreeMap<>();
+
+    /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
+    public long controlTargetId;
+
+    private final ArrayDeque<OutboxEntry> controls = new ArrayDeque<>(0);
+    private long routeCount;
+    private long sendCount;
+    private long completedSendCount;
+    private long completedControlCount;
+    private long byteCount;
+
+    /** The stored form, without routes and entries. */
+    public record Counters(
+            long routeCount,
+            long sendCount,
+            long completedSendCount,
+            long completedControlCount,
+            long controlTargetId) {}
+
+    Outbox(Counters counters) {
+        routeCount = counters.routeCount();
+        sendCount = counters.sendCount();
+        completedSendCount = counters.completedSendCount();
+        completedControlCount = counters.completedControlCount();
+        controlTargetId = counters.controlTargetId();
+    }
+
+    Counters getCounters() {
+        return new Counters(routeCount, sendCount, completedSendCount, completedControlCount, controlTargetId);
+    }
+
+    Collection<OutboxEntry> getControls() {
+        return controls;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    public int getEntryCount() {
+        return (int) (sendCount - completedSendCount) + controls.size();
+    }
+
+    /** Queues an effect, and returns its route if it is a send. */
+    public @Nullable Route add(long causeOffset, String group, Effect effect) {
+        Route route = restore(new OutboxEntry(sendCount, causeOffset, group, effect));
+        if (route != null) {
+            sendCount++;
+            route.idleMinutes = 0;
+        }
+        return route;
+    }
+
+    @Nullable
+    Route restore(OutboxEntry entry) {
+        byteCount += entry.getByteCount();
+        if (!(entry.effect() instanceof Effect.Send send)) {
+            controls.add(entry);
+            return null;
+        }
+        Route route = routes.computeIfAbsent(
+                send.mailbox(), name -> new Route(new Route.Image(name, ++routeCount, 0, 0, 0, 0)));
+        route.entries.add(entry);
+        return route;
+    }
+
+    /** Returns whether a send may start, because no earlier control effect is unfinished. */
+    public boolean isReleased(OutboxEntry send) {
+        return controls.isEmpty() || send.sendIndex() < controls.getFirst().sendIndex();
+    }
+
+    public OutboxEntry completeSend(Route route) {
+        OutboxEntry entry = route.entries.removeFirst();
+        route.deliveredSequence++;
+        completedSendCount++;
+        byteCount -= entry.getByteCount();
+        return entry;
+    }
+
+    /** Makes the route open a new channel for its remaining entries. */
+    public void resetRoute(Route route) {
+        route.id = ++routeCount;
+        route.destinationId = 0;
+        route.channelId = 0;
+        route.deliveredSequence = 0;
+    }
+
+    /** Returns the first control effect once all earlier sends are complete. */
+    public @Nullable OutboxEntry findReleasedControl() {
+        OutboxEntry first = controls.peekFirst();
+        return first != null && first.sendIndex() <= completedSendCount ? first : null;
+    }
+
+    /** Returns the request sequence number of the first control effect. */
+    public long getControlSequence() {
+        return completedControlCount + 1;
+    }
+
+    public OutboxEntry completeControl() {
+        OutboxEntry entry = controls.removeFirst();
+        completedControlCount++;
+        controlTargetId = 0;
+        byteCount -= entry.getByteCount();
+        return entry;
+    }
+
+    public boolean hasControls() {
+        return !controls.isEmpty();
+    }
+
+    public long getCompletedCount() {
+        return completedSendCount + completedControlCount;
+    }
+
+    public boolean hasEffectCausedBefore(long offset) {
+        if (byteCount == 0) {
+            return false;
+        }
+        Predicate<OutboxEntry> isEarlier = entry -> entry.causeOffset() < offset;
+        return controls.stream().anyMatch(isEarlier)
+                || routes.values().stream()
+                        .anyMatch(route -> route.entries.stream().anyMatch(isEarlier));
+    }
+}

@@ -1,0 +1,31 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.GroupSpec;
+import java.util.List;
+
+/**
+ * A committed effect that awaits delivery.
+ *
+ * @param sendIndex the number of sends that the outbox received before this effect
+ * @param causeOffset a lower bound for the offset of the event that caused it
+ */
+public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect effect) {
+    private static final int OVERHEAD_BYTES = 128;
+
+    /** Returns the approximate memory use. */
+    public long getByteCount() {
+        return OVERHEAD_BYTES
+                + switch (effect) {
+                    case Effect.Send send -> send.body().length;
+                    case Effect.AttachGroups attach -> measureGroups(attach.groups());
+                    case Effect.CreateMailbox create ->
+                        measureGroups(create.spec().groups());
+                    default -> 0L;
+                };
+    }
+
+    private static long measureGroups(List<GroupSpec> groups) {
+        return groups.stream().mapToLong(group -> group.code().content().length).sum();
+    }
+}

@@ -1,0 +1,65 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The last control operation of each session, with its result, so that a retry has no second effect. */
+public final class RequestLog {
+    private static final int CLIENT_RETENTION_MINUTES = 15;
+
+    private final Map<Long, Entry> entries = new TreeMap<>();
+
+    /** The result is null while the operation is in progress. */
+    public record Entry(RequestId requestId, @Nullable OperationResult result, int ageMinutes) {}
+
+    /** Returns the entry of this request, or of a later one of its session. */
+    public @Nullable Entry find(RequestId requestId) {
+        Entry entry = entries.get(requestId.sessionId());
+        return entry != null && entry.requestId().sequence() >= requestId.sequence() ? entry : null;
+    }
+
+    /** Returns null if the request is unknown or in progress. */
+    public @Nullable OperationResult findResult(RequestId requestId) {
+        Entry entry = find(requestId);
+        if (entry == null) {
+            return null;
+        }
+        return entry.requestId().equals(requestId)
+                ? entry.result()
+                : new Failure(ErrorCode.CANCELLED, "a later request of the session superseded " + requestId);
+    }
+
+    /** Records a result, unless the session has moved on to a later request. */
+    public void put(RequestId requestId, @Nullable OperationResult result) {
+        Entry entry = find(requestId);
+        if (entry == null || entry.requestId().equals(requestId)) {
+            restore(new Entry(requestId, result, 0));
+        }
+    }
+
+    void restore(Entry entry) {
+        entries.put(entry.requestId().sessionId(), entry);
+    }
+
+    Collection<Entry> getEntries() {
+        return entries.values();
+    }
+
+    /** An outbox retries without a deadline, so its entries are kept for {@code outboxRetentionMinutes}. */
+    void sweep(int outboxRetentionMinutes) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        entries.replaceAll((_, entry) ->
+                entry.result() == null ? entry : new Entry(entry.requestId(), entry.result(), entry.ageMinutes() + 1));
+        entries.values()
+                .removeIf(entry -> entry.ageMinutes() > CLIENT_RETENTION_MINUTES
+                        && (entry.requestId().sessionId() > 0 || entry.ageMinutes() > outboxRetentionMinutes));
+    }
+}

@@ -1,0 +1,145 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.DataResponse.RunRefusal;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Validates batches of messages and admits them to the log, delaying them while the log or the handlers lag. */
+final class AppendServer {
+    private static final long MAX_PENDING_BYTES = 16 << 20;
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+    private final MoveDriver moves;
+    private final DeferredTask admission;
+    // Outboxes do not wait for the handlers, so work that the cluster has accepted drains first.
+    private final ArrayDeque<Batch> outboxBatches = new ArrayDeque<>();
+    private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
+    private long queuedBytes;
+
+    private record Batch(Slice runs, Consumer<Response> responder) {}
+
+    AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        this.moves = moves;
+        admission = new DeferredTask(leadership, 1, this::admitBatches);
+    }
+
+    void onAppend(Slice runs, Role role, Consumer<Response> responder) {
+        Failure failure = validateRuns(runs);
+        if (failure != null) {
+            responder.accept(failure);
+        } else if (queuedBytes > MAX_QUEUED_BYTES) {
+            proposeExcept(new Batch(runs, responder), _ -> true, Reason.THROTTLED);
+        } else {
+            (role == Role.NODE ? outboxBatches : clientBatches).add(new Batch(runs, responder));
+            queuedBytes += runs.length();
+            admitBatches();
+        }
+    }
+
+    private @Nullable Failure validateRuns(Slice runs) {
+        int maxMessageBytes = leadership.context.getLimits().maxMessageBytes();
+        try {
+            for (ByteReader reader = new ByteReader(runs); reader.hasRemaining(); ) {
+                int position = reader.skip(MessageRun.HEADER_BYTES);
+                for (int remaining = LittleEndian.getInt(runs.array(), position + MessageRun.MESSAGE_COUNT);
+                        remaining > 0;
+                        remaining--) {
+                    int length = reader.readInt();
+                    if (length > maxMessageBytes) {
+                        return leadership.context.validator().validateMessageSize("message", length);
+                    }
+                    reader.skip(length);
+                }
+            }
+            return null;
+        } catch (MalformedDataException exception) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "malformed message run: " + exception.getMessage());
+        }
+    }
+
+    private void admitBatches() {
+        while (leadership.getPendingBytes() < MAX_PENDING_BYTES) {
+            Batch batch =
+                    outboxBatches.isEmpty() && !scheduler.isOverloaded() ? clientBatches.poll() : outboxBatches.poll();
+            if (batch == null) {
+                break;
+            }
+            queuedBytes -= batch.runs().length();
+            if (leadership.log.isDiskFull()) {
+                proposeExcept(batch, _ -> true, Reason.DISK_FULL);
+            } else if (moves.throttledMailboxIds.isEmpty()) {
+                propose(batch.runs(), batch.responder());
+            } else {
+                proposeExcept(batch, moves.throttledMailboxIds::contains, Reason.THROTTLED);
+            }
+        }
+        if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
+            admission.request();
+        }
+    }
+
+    private void propose(Slice runs, Consumer<Response> responder) {
+        leadership.counters.acceptedBytes += runs.length();
+        leadership.propose(new Command.AppendRuns(runs), runs.length(), responder);
+    }
+
+    /** Refuses the runs of the mailboxes that {@code isRefused} selects, and proposes the others. */
+    private void proposeExcept(Batch batch, LongPredicate isRefused, Reason reason) {
+        byte[] array = batch.runs().array();
+        int end = batch.runs().offset() + batch.runs().length();
+        ByteWriter admitted = new ByteWriter();
+        IntArrayList admittedIndexes = new IntArrayList();
+        List<RunRefusal> refusals = new ArrayList<>();
+        for (int position = batch.runs().offset(), runIndex = 0; position < end; runIndex++) {
+            int runEnd = MessageRun.findEnd(array, position);
+            long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+            if (!isRefused.test(mailboxId)) {
+                admitted.writeRaw(array, position, runEnd - position);
+                admittedIndexes.add(runIndex);
+            } else if (leadership.state.findMailbox(mailboxId) == null) {
+                refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
+            } else {
+                refusals.add(new RunRefusal(runIndex, reason, 0, null));
+            }
+            position = runEnd;
+        }
+        if (admittedIndexes.isEmpty()) {
+            batch.responder().accept(new DataResponse.Appended(refusals));
+            return;
+        }
+        propose(admitted.toSlice(), response -> {
+            for (RunRefusal refusal : ((DataResponse.Appended) response).refusals()) {
+                refusals.add(new RunRefusal(
+                        admittedIndexes.getInt(refusal.runIndex()),
+                        refusal.reason(),
+                        refusal.lastSequence(),
+                        refusal.hint()));
+            }
+            refusals.sort(Comparator.comparingInt(RunRefusal::runIndex));
+            batch.responder().accept(new DataResponse.Appended(refusals));
+        });
+    }
+}

@@ -1,0 +1,119 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.policy.PolicyService;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Reservation;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The destination's side of a move: grants reservations, logs chunks, and asks sources about old reservations. */
+final class ArrivalServer {
+    private static final long AUDIT_INTERVAL_MS = 3000;
+
+    private final Leadership leadership;
+    private final DeferredTask audit;
+    private final Set<Long> queriedReservationIds = new HashSet<>();
+    private long highestAuditedId;
+
+    ArrivalServer(Leadership leadership) {
+        this.leadership = leadership;
+        audit = new DeferredTask(leadership, AUDIT_INTERVAL_MS, this::auditReservations);
+        audit.request();
+    }
+
+    void onReserve(DataRequest.Reserve request, Consumer<Response> responder) {
+        if (refuseIfDiskFull(responder)) {
+            return;
+        }
+        NodeInfo node = leadership.context.node();
+        Supplier<Map<String, Object>> argument = () -> new TreeMap<>(Map.of(
+                "mailbox",
+                request.name(),
+                "from",
+                PolicyService.describeLocation(request.sourceNode()),
+                "to",
+                PolicyService.describeLocation(node),
+                "target",
+                PolicyService.describeLocation(node)));
+        List<PolicyService.Check> checks = List.of(
+                new PolicyService.Check("allowMove", request.sourceNode().site(), request.controller(), argument),
+                new PolicyService.Check("allowArrival", node.site(), request.controller(), argument));
+        leadership.context.policy().check(checks, reasons -> {
+            String reason = reasons.getFirst() != null ? reasons.getFirst() : reasons.getLast();
+            if (reason != null) {
+                responder.accept(new Failure(
+                        ErrorCode.VETOED, "a controller refused the move of '" + request.name() + "': " + reason));
+            } else {
+                CodePreparation.prepareGroups(
+                        leadership,
+                        request.groups(),
+                        request.sampleRecords(),
+                        failure -> reserve(request, failure, responder));
+            }
+        });
+    }
+
+    void onChunk(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
+        if (chunk.last() || !refuseIfDiskFull(responder)) {
+            leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
+        }
+    }
+
+    private void reserve(DataRequest.Reserve request, @Nullable Failure failure, Consumer<Response> responder) {
+        if (failure != null) {
+            responder.accept(failure);
+            return;
+        }
+        leadership.propose(
+                new Command.ReserveMailbox(
+                        request.mailboxId(), request.moveId(), request.name(), request.sourceShardId()),
+                0,
+                response -> {
+                    audit.request();
+                    responder.accept(response);
+                });
+    }
+
+    private boolean refuseIfDiskFull(Consumer<Response> responder) {
+        boolean isFull = leadership.log.isDiskFull();
+        if (isFull) {
+            responder.accept(new Failure(
+                    ErrorCode.DISK_FULL, "the disk of destination shard " + leadership.context.shardId() + " is full"));
+        }
+        return isFull;
+    }
+
+    /** Only the source's committed state can end a reservation. A timeout cannot, since the mailbox may have departed. */
+    private void auditReservations() {
+        long previousHighestId = highestAuditedId;
+        for (Reservation reservation : leadership.state.reservations.values()) {
+            Reservation.Header header = reservation.header();
+            long mailboxId = reservation.mailbox().id;
+            highestAuditedId = Math.max(highestAuditedId, header.id());
+            if (header.id() <= previousHighestId && queriedReservationIds.add(header.id())) {
+                leadership.callShard(
+                        header.sourceShardId(),
+                        new DataRequest.QueryMove(mailboxId, header.moveId(), header.id()),
+                        response -> {
+                            queriedReservationIds.remove(header.id());
+                            if (response instanceof DataResponse.MoveState move && !move.active()) {
+                                leadership.propose(new Command.CancelReservation(mailboxId, header.id()));
+                            }
+                        });
+            }
+            audit.request();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.state.ChannelClosure;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Departure;
+import io.postrider.core.state.Sweeper;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Reclaims replicated state: tells the directory of moves and deletions, closes unused channels, and sweeps. */
+final class CleanupDriver {
+    private static final long BATCH_DELAY_MS = 2;
+    private static final int MAX_BATCH_SIZE = 2048;
+
+    private final Leadership leadership;
+    private final Map<Integer, DirectoryBatch> batches = new TreeMap<>();
+    private final DeferredTask flush;
+
+    private record DirectoryBatch(List<NamedLocation> moved, List<NamedLocation> deleted, List<Runnable> callbacks) {}
+
+    CleanupDriver(Leadership leadership) {
+        this.leadership = leadership;
+        flush = new DeferredTask(leadership, BATCH_DELAY_MS, this::sendBatches);
+        scheduleSweep(leadership.context.loop().getRandom().nextInt(Sweeper.BUCKET_COUNT));
+    }
+
+    void releaseDeparture(Departure departure) {
+        String name = departure.mailbox().name;
+        addToBatch(name, () -> leadership.propose(new Command.Release(departure.getKey())))
+                .moved()
+                .add(new NamedLocation(name, departure.getDestination()));
+    }
+
+    void removeName(NamedLocation deletion, Runnable onRemoved) {
+        addToBatch(
+                        deletion.name(),
+                        () -> leadership.propose(
+                                new Command.ForgetDeletion(deletion.location().mailboxId()), 0, _ -> onRemoved.run()))
+                .deleted()
+                .add(deletion);
+    }
+
+    void closeChannel(ChannelClosure closure) {
+        leadership.callMailbox(
+                closure.mailbox(),
+                closure.mailboxId(),
+                RequestId.NONE,
+                new Operation.CloseChannel(closure.channelId()),
+                (_, _) -> leadership.propose(new Command.ForgetClosure(closure)));
+    }
+
+    private DirectoryBatch addToBatch(String name, Runnable onUpdated) {
+        int shardId = ShardIds.getDirectoryShard(name);
+        DirectoryBatch batch = batches.get(shardId);
+        if (batch == null || batch.callbacks().size() >= MAX_BATCH_SIZE) {
+            if (batch != null) {
+                sendBatch(shardId, batch);
+            }
+            batch = new DirectoryBatch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            batches.put(shardId, batch);
+        }
+        batch.callbacks().add(onUpdated);
+        flush.request();
+        return batch;
+    }
+
+    private void sendBatches() {
+        batches.forEach(this::sendBatch);
+        batches.clear();
+    }
+
+    private void sendBatch(int shardId, DirectoryBatch batch) {
+        leadership.callShard(
+                shardId, new DirectoryRequest.UpdateLocations(batch.moved(), batch.deleted()), response -> {
+                    if (response instanceof Failure) {
+                        leadership.schedule(500, () -> sendBatch(shardId, batch));
+                    } else {
+                        batch.callbacks().forEach(Runnable::run);
+                    }
+                });
+    }
+
+    private void scheduleSweep(int bucket) {
+        leadership.schedule(leadership.context.settings().sweepPeriodMs() / Sweeper.BUCKET_COUNT, () -> {
+            if (!leadership.state.getMailboxes().isEmpty()) {
+                leadership.propose(new Command.Sweep(bucket));
+            }
+            scheduleSweep((bucket + 1) % Sweeper.BUCKET_COUNT);
+        });
+    }
+}

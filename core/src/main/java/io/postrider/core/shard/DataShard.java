@@ -1,0 +1,98 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.core.log.ShardService;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.state.CommandApplier;
+import io.postrider.core.state.LogEntry;
+import io.postrider.core.state.ShardListener;
+import io.postrider.core.state.ShardState;
+import io.postrider.core.state.SnapshotReader;
+import io.postrider.core.state.SnapshotWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a data shard: the replicated state, and while it leads, the services that act on that state. */
+public final class DataShard implements ShardService {
+    final ShardCounters counters = new ShardCounters();
+    ShardState state;
+
+    private final ShardContext context;
+    private CommandApplier applier;
+    private @Nullable ReplicatedLog log;
+    private @Nullable ShardLeader leader;
+
+    public DataShard(ShardContext context) {
+        this.context = context;
+        state = new ShardState(context.shardId(), new MessageStore(context.pages()));
+        applier = new CommandApplier(state);
+    }
+
+    @Override
+    public void start(ReplicatedLog replicatedLog) {
+        log = replicatedLog;
+    }
+
+    @Override
+    public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
+        if (attachment instanceof Leadership.Proposal proposal) {
+            applier.applyEntry(proposal.entry(), term, proposal.callbacks());
+        } else {
+            applier.applyEntry(LogEntry.CODEC.decode(entry), term, List.of());
+        }
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        leader = new ShardLeader(new Leadership(context, state, Objects.requireNonNull(log), term, counters));
+        state.listener = leader;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        if (leader != null) {
+            leader.close();
+        }
+        leader = null;
+        state.listener = ShardListener.NONE;
+    }
+
+    @Override
+    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+        if (request instanceof DataRequest dataRequest) {
+            Objects.requireNonNull(leader).onRequest(dataRequest, role, responder);
+        } else {
+            responder.accept(new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "data shard " + context.shardId() + " does not serve "
+                            + request.getClass().getSimpleName()));
+        }
+    }
+
+    @Override
+    public SnapshotSource beginSnapshot() {
+        return new SnapshotWriter(state, context.settings().chunkBytes());
+    }
+
+    @Override
+    public SnapshotSink beginRestore() {
+        state.store.clear();
+        state = new ShardState(context.shardId(), state.store);
+        applier = new CommandApplier(state);
+        return new SnapshotReader(state);
+    }
+
+    @Override
+    public void close() {
+        state.store.clear();
+    }
+}

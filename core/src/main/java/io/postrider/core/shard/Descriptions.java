@@ -1,0 +1,74 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.SiteTraffic;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Converts mailboxes and groups to what clients see of them. */
+final class Descriptions {
+    private Descriptions() {}
+
+    static MailboxDescription describeMailbox(Leadership leadership, Mailbox mailbox, @Nullable OutgoingMove move) {
+        long nextOffset = mailbox.inbox.getNextOffset();
+        List<MailboxDescription.Group> groups =
+                Arrays.stream(mailbox.groups).map(Descriptions::describeGroup).toList();
+        List<MailboxDescription.Subscription> subscriptions = mailbox.subscriptions.stream()
+                .filter(subscription -> !subscription.temporary())
+                .map(subscription -> new MailboxDescription.Subscription(
+                        subscription.name(), subscription.cursor(), nextOffset - subscription.cursor()))
+                .toList();
+        long backlog = nextOffset - mailbox.getStartOffset();
+        for (MailboxDescription.Group group : groups) {
+            backlog = Math.max(backlog, group.backlog());
+        }
+        for (MailboxDescription.Subscription subscription : subscriptions) {
+            backlog = Math.max(backlog, subscription.backlog());
+        }
+        return new MailboxDescription(
+                mailbox.name,
+                leadership.state.getLocation(mailbox),
+                leadership.context.node(),
+                backlog,
+                mailbox.inbox.getByteCount(),
+                groups,
+                subscriptions,
+                mailbox.outbox == null ? 0 : mailbox.outbox.getEntryCount(),
+                mailbox.getDeadLetters().size(),
+                mailbox.channels.asList().size(),
+                move == null ? null : move.getPhaseName(),
+                mailbox.deleting,
+                sumTraffic(mailbox));
+    }
+
+    /** The backlog excludes events that have run and only await their deferred commit. */
+    static MailboxDescription.Group describeGroup(Group group) {
+        String state = group.error != null ? "suspended" : group.isDetaching() ? "detaching" : "active";
+        long backlog = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset()) - group.executedOffset;
+        return new MailboxDescription.Group(
+                group.getName(),
+                state,
+                backlog,
+                group.getLatestDefinition().codeHash(),
+                group.briefcase == null ? 0 : group.briefcase.getByteCount(),
+                group.error);
+    }
+
+    private static List<SiteTraffic> sumTraffic(Mailbox mailbox) {
+        Map<String, Long> countsBySite = new TreeMap<>();
+        for (Channel channel : mailbox.channels.asList()) {
+            if (channel.getRecentMessageCount() > 0) {
+                countsBySite.merge(channel.sender.identity().site(), channel.getRecentMessageCount(), Long::sum);
+            }
+        }
+        return countsBySite.entrySet().stream()
+                .map(entry -> new SiteTraffic(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}

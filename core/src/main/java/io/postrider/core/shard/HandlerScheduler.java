@@ -1,0 +1,230 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Briefcase;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the groups that have work, and turns the workers' results into commit records.
+ *
+ * <p>Groups share one lane until their runs prove slow. They then move to an isolated lane, where they delay only other
+ * slow groups. Rolling back a group means discarding its slot and loading its committed state again.
+ */
+final class HandlerScheduler {
+    private static final int MAX_LAG_MESSAGES = 128 << 10;
+    private static final int AGE_CHECK_INTERVAL_MS = 10;
+
+    private final Leadership leadership;
+    private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
+    private final LanePolicy lanePolicy;
+    private final List<Mailbox> changedMailboxes = new ArrayList<>();
+    private final ArrayDeque<AgeCohort> ageCohorts = new ArrayDeque<>();
+    private final DeferredTask dispatch;
+    private final DeferredTask ageCheck;
+
+    /** Groups whose uncommitted runs reach the age limit at about the same time. */
+    private record AgeCohort(long deadlineMs, List<Group> groups) {}
+
+    HandlerScheduler(Leadership leadership) {
+        this.leadership = leadership;
+        lanePolicy = new LanePolicy(leadership);
+        Arrays.setAll(lanes, index -> new Lane(leadership, index, this::completeBatch));
+        dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
+        ageCheck = new DeferredTask(leadership, AGE_CHECK_INTERVAL_MS, this::commitAgedRuns);
+    }
+
+    void schedule(Mailbox mailbox) {
+        if (!mailbox.scheduled) {
+            mailbox.scheduled = true;
+            changedMailboxes.add(mailbox);
+            dispatch.request();
+        }
+    }
+
+    /** Makes the group commit the events below {@code offset} as soon as they have run. */
+    void requestCommit(Group group, long offset) {
+        if (offset > group.commitTargetOffset) {
+            group.commitTargetOffset = offset;
+            schedule(group.mailbox);
+        }
+    }
+
+    void resetGroup(Group group) {
+        group.proposedOffset = group.cursor;
+        group.proposedVersion = group.version;
+        rollBack(group);
+    }
+
+    void removeGroup(Group group) {
+        rollBack(group);
+        group.removed = true;
+    }
+
+    /** Returns whether so many messages wait for a first turn that clients must be slowed. */
+    boolean isOverloaded() {
+        return lanes[LanePolicy.SHARED_LANE].getLagMessageCount() > MAX_LAG_MESSAGES;
+    }
+
+    void close() {
+        for (Lane lane : lanes) {
+            lane.close();
+        }
+    }
+
+    private void dispatchWork() {
+        for (int index = 0; index < changedMailboxes.size(); index++) {
+            Mailbox mailbox = changedMailboxes.get(index);
+            mailbox.scheduled = false;
+            for (Group group : mailbox.groups) {
+                if (group.hasWork()) {
+                    selectLane(group).enqueue(group, Lane.Priority.NORMAL);
+                }
+            }
+        }
+        changedMailboxes.clear();
+        for (Lane lane : lanes) {
+            lane.submitBatch();
+        }
+    }
+
+    private Lane selectLane(Group group) {
+        if (group.slot == Group.NONE && group.laneIndex == LanePolicy.SHARED_LANE && lanePolicy.isCodeIsolated(group)) {
+            group.laneIndex = LanePolicy.getIsolatedLane(group);
+        }
+        return lanes[group.laneIndex];
+    }
+
+    private void completeBatch(Lane lane) {
+        long deadlineMs =
+                leadership.getMonotonicMs() + leadership.context.settings().commitAgeMs();
+        if (ageCohorts.isEmpty() || deadlineMs - ageCohorts.getLast().deadlineMs() >= AGE_CHECK_INTERVAL_MS) {
+            ageCohorts.add(new AgeCohort(deadlineMs, new ArrayList<>()));
+            ageCheck.request();
+        }
+        WorkBatch batch = lane.batch;
+        batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
+        int resultIndex = 0;
+        for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
+            boolean hasResult = resultIndex < batch.results.size()
+                    && batch.results.get(resultIndex).taskIndex() == taskIndex;
+            TaskResult result = hasResult ? batch.results.get(resultIndex++) : null;
+            Group group = lane.taskGroups.get(taskIndex);
+            if (group.runningLaneIndex == lane.index) {
+                group.runningLaneIndex = Group.NONE;
+                completeTask(lane, group, batch.getTask(taskIndex), result);
+            }
+        }
+        dispatch.request();
+    }
+
+    private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result) {
+        switch (result) {
+            case null -> {
+                group.executedOffset += task.runCount;
+                leadership.counters.handlerRuns += task.runCount;
+                if (!group.awaitsAgeCommit) {
+                    group.awaitsAgeCommit = true;
+                    ageCohorts.getLast().groups().add(group);
+                }
+                LanePolicy.adjustRunLimit(group, task, task.runCount);
+            }
+            case TaskResult.Committed committed -> {
+                proposeCommit(group, task, committed);
+                LanePolicy.adjustRunLimit(group, task, committed.completedCount());
+                changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
+            }
+            case TaskResult.Deferred _ -> {
+                if (lanePolicy.isCodeIsolated(group)) {
+                    changeLane(group, LanePolicy.getIsolatedLane(group));
+                }
+            }
+            case TaskResult.Preempted _ -> {
+                lanePolicy.recordLongRun(group);
+                rollBack(group);
+                group.laneIndex = LanePolicy.getIsolatedLane(group);
+            }
+            case TaskResult.Failed failed -> handleFailure(lane, group, task, failed);
+        }
+        if (group.hasWork()) {
+            lanes[group.laneIndex].enqueue(
+                    group, result instanceof TaskResult.Deferred ? Lane.Priority.DEFERRED : Lane.Priority.CONTINUING);
+        }
+    }
+
+    private void proposeCommit(Group group, WorkBatch.Task task, TaskResult.Committed result) {
+        group.executedOffset += task.handler.consumesEvent() ? result.completedCount() : 0;
+        group.proposedOffset = group.executedOffset;
+        BriefcaseChange briefcase = result.briefcase();
+        long byteCount = briefcase == null ? 0 : Briefcase.measureChange(briefcase);
+        for (int index = 0; index < result.effects().size(); index++) {
+            byteCount += result.effects().get(index) instanceof Effect.Send send
+                    ? 16 + send.mailbox().length() + send.body().length
+                    : 64;
+        }
+        leadership.propose(
+                new Command.Commit(
+                        allocateRunId(group), task.handler, group.proposedOffset, briefcase, result.effects()),
+                byteCount,
+                null);
+        leadership.counters.handlerRuns += result.completedCount();
+        leadership.counters.commits++;
+    }
+
+    /** Counts an attempt only against a run that started from committed state. Otherwise first isolates that run. */
+    private void handleFailure(Lane lane, Group group, WorkBatch.Task task, TaskResult.Failed failed) {
+        boolean isEncodingFailure = failed.completedCount() == task.runCount;
+        int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
+        if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
+            leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack()));
+            leadership.counters.handlerFailures++;
+        } else {
+            group.stepStartOffset = isEncodingFailure ? group.proposedOffset : group.executedOffset + precedingRunCount;
+            group.stepEndOffset = Math.max(group.stepEndOffset, group.executedOffset + precedingRunCount + 1);
+        }
+        if (lane.index != LanePolicy.SHARED_LANE && !lane.wasBatchFast()) {
+            lanePolicy.recordLongRun(group);
+        }
+        rollBack(group);
+    }
+
+    private static Command.RunId allocateRunId(Group group) {
+        return new Command.RunId(group.mailbox.id, group.mailbox.epoch, group.id, group.proposedVersion++);
+    }
+
+    private void changeLane(Group group, int laneIndex) {
+        if (laneIndex != group.laneIndex) {
+            rollBack(group);
+            group.laneIndex = laneIndex;
+        }
+    }
+
+    private void rollBack(Group group) {
+        lanes[group.laneIndex].unload(group);
+        group.runningLaneIndex = Group.NONE;
+        group.executedOffset = group.proposedOffset;
+    }
+
+    private void commitAgedRuns() {
+        long nowMs = leadership.getMonotonicMs();
+        while (!ageCohorts.isEmpty() && ageCohorts.getFirst().deadlineMs() <= nowMs) {
+            for (Group group : ageCohorts.removeFirst().groups()) {
+                group.awaitsAgeCommit = false;
+                requestCommit(group, group.executedOffset);
+            }
+        }
+        if (!ageCohorts.isEmpty()) {
+            ageCheck.request();
+        }
+    }
+}

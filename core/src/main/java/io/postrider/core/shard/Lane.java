@@ -1,0 +1,185 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Group;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One handler worker with its queues of groups. A new batch is built only when the previous one has completed, so
+ * batches are small under light load and grow, with a lower cost per message, under heavy load.
+ */
+final class Lane {
+    private static final int MAX_RUNS_PER_PRIORITY = 12 << 10;
+    private static final int MAX_BYTES_PER_PRIORITY = 2 << 20;
+    private static final int MIN_TASKS_PER_PRIORITY = 16;
+    private static final int MAX_TASKS_PER_PRIORITY = 8 << 10;
+    private static final long FAST_BATCH_MS = 10;
+
+    /** The order of tasks in a batch. Each priority has its own budget, so none starves another. */
+    enum Priority {
+        /** The previous batch had no time left for the group. */
+        DEFERRED,
+        NORMAL,
+        /** The group has just had a turn. */
+        CONTINUING
+    }
+
+    final int index;
+    final WorkBatch batch = new WorkBatch();
+    final List<Group> taskGroups = new ArrayList<>();
+
+    private final Leadership leadership;
+    private final Consumer<Lane> completionListener;
+    private final TaskPlanner planner;
+    private final List<ArrayDeque<Group>> queues = List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final IntArrayList pendingUnloads = new IntArrayList();
+    private @Nullable HandlerWorker worker;
+    private int slotCount;
+    private int taskLimit = MAX_TASKS_PER_PRIORITY;
+    private boolean running;
+    private boolean fastBatch;
+    // A round ends when the groups that were queued at its start have been taken.
+    private int roundRemainingCount;
+    private long roundStartMessageCount;
+    private long servedMessageCount;
+
+    Lane(Leadership leadership, int index, Consumer<Lane> completionListener) {
+        this.leadership = leadership;
+        this.index = index;
+        this.completionListener = completionListener;
+        planner = new TaskPlanner(leadership, this);
+        roundStartMessageCount = leadership.counters.acceptedMessages;
+        servedMessageCount = roundStartMessageCount;
+    }
+
+    void enqueue(Group group, Priority priority) {
+        if (group.queuedLaneIndex != index && group.runningLaneIndex == Group.NONE) {
+            group.queuedLaneIndex = index;
+            getQueue(priority).add(group);
+        }
+    }
+
+    /** Returns the number of messages that the shard accepted after the start of the last completed round. */
+    long getLagMessageCount() {
+        return running ? leadership.counters.acceptedMessages - servedMessageCount : 0;
+    }
+
+    /** Returns whether the last batch's runs were short on average. */
+    boolean wasBatchFast() {
+        return fastBatch;
+    }
+
+    void load(Group group, GroupDefinition definition) {
+        unload(group);
+        group.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
+        batch.loads.add(new WorkBatch.Load(
+                group.slot, group.mailbox.name, definition, group.briefcase == null ? null : group.briefcase.read()));
+    }
+
+    void unload(Group group) {
+        if (group.slot != Group.NONE) {
+            pendingUnloads.add(group.slot);
+            freeSlots.add(group.slot);
+            group.slot = Group.NONE;
+        }
+    }
+
+    void submitBatch() {
+        if (running) {
+            return;
+        }
+        planner.startBatch();
+        takeGroups(getQueue(Priority.DEFERRED));
+        roundRemainingCount -= takeGroups(getQueue(Priority.NORMAL));
+        takeGroups(getQueue(Priority.CONTINUING));
+        if (roundRemainingCount <= 0) {
+            roundRemainingCount = getQueue(Priority.NORMAL).size();
+            servedMessageCount =
+                    roundRemainingCount == 0 ? leadership.counters.acceptedMessages : roundStartMessageCount;
+            roundStartMessageCount = leadership.counters.acceptedMessages;
+        }
+        if (batch.getTaskCount() == 0 && pendingUnloads.isEmpty()) {
+            return;
+        }
+        batch.unloads.addAll(pendingUnloads);
+        pendingUnloads.clear();
+        if (worker == null) {
+            worker = leadership.context.engine().openWorker(index == LanePolicy.SHARED_LANE);
+        }
+        running = true;
+        long startMs = leadership.getMonotonicMs();
+        worker.submit(batch, () -> completeBatch(startMs));
+    }
+
+    void close() {
+        if (worker != null) {
+            worker.close();
+        }
+        worker = null;
+    }
+
+    /** Returns the number of groups removed from {@code queue}. */
+    private int takeGroups(ArrayDeque<Group> queue) {
+        int initialSize = queue.size();
+        int maxBytes = batch.records.getSize() + MAX_BYTES_PER_PRIORITY;
+        int maxTaskCount = batch.getTaskCount() + taskLimit;
+        int runCount = 0;
+        while (!queue.isEmpty()
+                && runCount < MAX_RUNS_PER_PRIORITY
+                && batch.records.getSize() < maxBytes
+                && batch.getTaskCount() < maxTaskCount) {
+            Group group = queue.removeFirst();
+            if (group.queuedLaneIndex != index) {
+                continue;
+            }
+            group.queuedLaneIndex = Group.NONE;
+            WorkBatch.Task task = group.laneIndex == index ? planner.planTask(group) : null;
+            if (task != null) {
+                group.runningLaneIndex = index;
+                taskGroups.add(group);
+                runCount += task.runCount;
+            }
+        }
+        return initialSize - queue.size();
+    }
+
+    private void completeBatch(long startMs) {
+        if (leadership.hasEnded()) {
+            return;
+        }
+        int startedCount = batch.getTaskCount();
+        for (TaskResult result : batch.results) {
+            startedCount -= result instanceof TaskResult.Deferred ? 1 : 0;
+        }
+        fastBatch = leadership.getMonotonicMs() - startMs < FAST_BATCH_MS + startedCount;
+        // Sizing batches to the worker's time slice keeps the deferred queue short.
+        taskLimit = Math.clamp(
+                startedCount < batch.getTaskCount() ? Math.max(startedCount / 3, taskLimit / 4) : 2L * taskLimit,
+                MIN_TASKS_PER_PRIORITY,
+                MAX_TASKS_PER_PRIORITY);
+        completionListener.accept(this);
+        running = false;
+        batch.clear();
+        taskGroups.clear();
+        if (index != LanePolicy.SHARED_LANE
+                && freeSlots.size() == slotCount
+                && queues.stream().allMatch(ArrayDeque::isEmpty)) {
+            pendingUnloads.clear();
+            close();
+        }
+        submitBatch();
+    }
+
+    private ArrayDeque<Group> getQueue(Priority priority) {
+        return queues.get(priority.ordinal());
+    }
+}

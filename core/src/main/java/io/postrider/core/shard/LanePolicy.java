@@ -1,0 +1,75 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Group;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Decides which groups are slow enough to need an isolated lane, and when they may return to the shared one. */
+final class LanePolicy {
+    static final int SHARED_LANE = 0;
+    static final int LANE_COUNT = 4;
+
+    private static final int MIN_RUN_LIMIT = 2;
+    private static final int MAX_RUN_LIMIT = 8192;
+    private static final int LONG_RUNS_TO_ISOLATE_CODE = 4;
+    private static final long LONG_RUN_WINDOW_MS = 250;
+    private static final long ISOLATION_MS = 2000;
+
+    private final Leadership leadership;
+    private final Map<String, CodeHistory> historyByCodeHash = new HashMap<>();
+
+    private record CodeHistory(int longRunCount, long expiryMs) {}
+
+    LanePolicy(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    /** Groups with the same code share a lane, so one faulty definition does not occupy all of them. */
+    static int getIsolatedLane(Group group) {
+        return 1 + Math.floorMod(group.definition.codeHash().hashCode(), LANE_COUNT - 1);
+    }
+
+    static int getRunLimit(Group group) {
+        return group.runLimit == 0 ? MAX_RUN_LIMIT : group.runLimit;
+    }
+
+    /** Sizes the next task to about two time slices, so that few messages are copied to the worker in vain. */
+    static void adjustRunLimit(Group group, WorkBatch.Task task, int completedCount) {
+        if (completedCount < task.runCount) {
+            // The limit falls gradually, because one slice can also be lost to a pause of the process.
+            group.runLimit =
+                    Math.clamp(Math.max(2L * completedCount, getRunLimit(group) / 16), MIN_RUN_LIMIT, MAX_RUN_LIMIT);
+        } else if (group.runLimit != 0 && completedCount > 1) {
+            group.runLimit = Math.min(4 * group.runLimit, MAX_RUN_LIMIT);
+        }
+    }
+
+    int selectLaneAfterCommit(Group group, Lane lane) {
+        if (group.runLimit == MIN_RUN_LIMIT) {
+            return getIsolatedLane(group);
+        }
+        return lane.index != SHARED_LANE && lane.wasBatchFast() && !isCodeIsolated(group) ? SHARED_LANE : lane.index;
+    }
+
+    /** Several long runs in quick succession isolate the code, or each of its groups would stall the shared lane once. */
+    void recordLongRun(Group group) {
+        long nowMs = leadership.getMonotonicMs();
+        historyByCodeHash.values().removeIf(history -> history.expiryMs() <= nowMs);
+        CodeHistory history = historyByCodeHash.get(group.definition.codeHash());
+        int count = history == null ? 1 : history.longRunCount() + 1;
+        historyByCodeHash.put(
+                group.definition.codeHash(),
+                new CodeHistory(
+                        count, nowMs + (count >= LONG_RUNS_TO_ISOLATE_CODE ? ISOLATION_MS : LONG_RUN_WINDOW_MS)));
+    }
+
+    boolean isCodeIsolated(Group group) {
+        CodeHistory history = historyByCodeHash.get(group.definition.codeHash());
+        if (history != null && history.expiryMs() <= leadership.getMonotonicMs()) {
+            historyByCodeHash.remove(group.definition.codeHash());
+            return false;
+        }
+        return history != null && history.longRunCount() >= LONG_RUNS_TO_ISOLATE_CODE;
+    }
+}

@@ -1,0 +1,157 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.LogEntry;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One term as the leader of a data shard. Its proposals, tasks and calls all end with the term. */
+final class Leadership {
+    private static final int MAX_ENTRY_BYTES = 512 << 10;
+    private static final int COMMAND_BYTES = 48;
+
+    final ShardContext context;
+    final ShardState state;
+    final ReplicatedLog log;
+    final long term;
+    final ShardCounters counters;
+
+    private final Set<Call> calls = new LinkedHashSet<>();
+    private final List<Proposal> proposals = new ArrayList<>();
+    private final IntArrayList proposalBytes = new IntArrayList();
+    private long bufferedBytes;
+    private boolean ended;
+
+    /** A log entry with the receivers of its commands' responses. */
+    record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {}
+
+    /** A task or call that is cancelled when the term ends. */
+    private final class Call implements Cancellable {
+        Cancellable pending = Cancellable.NONE;
+
+        @Override
+        public void cancel() {
+            if (calls.remove(this)) {
+                pending.cancel();
+            }
+        }
+    }
+
+    Leadership(ShardContext context, ShardState state, ReplicatedLog log, long term, ShardCounters counters) {
+        this.context = context;
+        this.state = state;
+        this.log = log;
+        this.term = term;
+        this.counters = counters;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    long getMonotonicMs() {
+        return Math.floorDiv(context.loop().getNanoTime(), 1_000_000);
+    }
+
+    long getPendingBytes() {
+        return bufferedBytes + log.getPendingBytes();
+    }
+
+    void propose(Command command) {
+        propose(command, 0, null);
+    }
+
+    /** Adds a command to the log entry of this loop iteration. Commands apply in the order of these calls. */
+    void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
+        if (proposals.isEmpty()) {
+            execute(this::flushProposals);
+        }
+        if (proposals.isEmpty() || proposalBytes.topInt() >= MAX_ENTRY_BYTES) {
+            proposals.add(new Proposal(
+                    new LogEntry(term, context.loop().getWallClockMs(), new ArrayList<>()), new ArrayList<>()));
+            proposalBytes.push(COMMAND_BYTES);
+        }
+        proposals.getLast().entry().commands().add(command);
+        proposals.getLast().callbacks().add(callback);
+        proposalBytes.push(proposalBytes.popInt() + COMMAND_BYTES + (int) payloadBytes);
+        bufferedBytes += COMMAND_BYTES + payloadBytes;
+    }
+
+    void execute(Runnable task) {
+        context.loop().execute(() -> {
+            if (!ended) {
+                task.run();
+            }
+        });
+    }
+
+    Cancellable schedule(long delayMs, Runnable task) {
+        return track(complete -> context.loop().schedule(delayMs, TimeUnit.MILLISECONDS, () -> complete.accept(task)));
+    }
+
+    Cancellable callShard(int shardId, Request request, Consumer<Response> callback) {
+        return track(complete -> context.cluster()
+                .callShard(shardId, request, response -> complete.accept(() -> callback.accept(response))));
+    }
+
+    Cancellable callMailbox(
+            String mailbox,
+            long mailboxId,
+            RequestId requestId,
+            Operation operation,
+            ClusterAccess.OperationCallback callback) {
+        return track(complete -> context.cluster()
+                .execute(
+                        mailbox,
+                        mailboxId,
+                        requestId,
+                        operation,
+                        (answeringId, result) -> complete.accept(() -> callback.onResult(answeringId, result))));
+    }
+
+    /** Starts asynchronous work, which passes its continuation to the given consumer when it completes. */
+    Cancellable track(Function<Consumer<Runnable>, Cancellable> starter) {
+        Call call = new Call();
+        if (!ended) {
+            calls.add(call);
+            call.pending = starter.apply(continuation -> {
+                if (calls.remove(call)) {
+                    continuation.run();
+                }
+            });
+        }
+        return call;
+    }
+
+    void end() {
+        ended = true;
+        List.copyOf(calls).forEach(Call::cancel);
+    }
+
+    private void flushProposals() {
+        for (int index = 0; index < proposals.size(); index++) {
+            ByteWriter writer = new ByteWriter(proposalBytes.getInt(index));
+            LogEntry.CODEC.write(writer, proposals.get(index).entry());
+            log.propose(writer.toSlice(), proposals.get(index));
+        }
+        proposals.clear();
+        proposalBytes.clear();
+        bufferedBytes = 0;
+    }
+}

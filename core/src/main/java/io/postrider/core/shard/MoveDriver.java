@@ -1,0 +1,93 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.Departure;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Response;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one {@link OutgoingMove} running for each move that the source's state shows as unfinished. */
+final class MoveDriver {
+    /** Mailboxes whose senders are refused until the copy has caught up. */
+    final Set<Long> throttledMailboxIds = new HashSet<>();
+
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+    private final CleanupDriver cleanup;
+    private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
+    private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
+
+    MoveDriver(Leadership leadership, HandlerScheduler scheduler, CleanupDriver cleanup) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        this.cleanup = cleanup;
+    }
+
+    @Nullable
+    OutgoingMove findMove(Mailbox mailbox) {
+        return servedMoves.get(mailbox.id);
+    }
+
+    List<OutgoingMove> listMoves() {
+        List<OutgoingMove> moves = new ArrayList<>(departedMoves);
+        moves.addAll(servedMoves.values());
+        return moves;
+    }
+
+    void onMailboxChanged(Mailbox mailbox) {
+        OutgoingMove move = servedMoves.get(mailbox.id);
+        if (move != null && mailbox.isMoving(move.moveId)) {
+            move.advance();
+        } else if (move != null || !mailbox.moves.isEmpty()) {
+            onMailboxRemoved(mailbox);
+            if (!mailbox.moves.isEmpty()) {
+                OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
+                servedMoves.put(mailbox.id, next);
+                next.start(scheduler);
+            }
+        }
+    }
+
+    void onMailboxRemoved(Mailbox mailbox) {
+        OutgoingMove move = servedMoves.remove(mailbox.id);
+        if (move != null) {
+            move.cancel();
+        }
+        throttledMailboxIds.remove(mailbox.id);
+    }
+
+    void onDeparted(Departure departure) {
+        OutgoingMove move = servedMoves.get(departure.mailbox().id);
+        if (move != null && move.mailbox == departure.mailbox()) {
+            servedMoves.remove(departure.mailbox().id);
+        } else {
+            move = new OutgoingMove(leadership, this, departure.mailbox());
+        }
+        departedMoves.add(move);
+        move.deliver(departure);
+    }
+
+    void onArrived(OutgoingMove move, Departure departure) {
+        departedMoves.remove(move);
+        leadership.counters.completedMoves++;
+        cleanup.releaseDeparture(departure);
+    }
+
+    /** A negative answer cancels the reservation, so it must come from state that is known to be current. */
+    void onQuery(DataRequest.QueryMove query, Consumer<Response> responder) {
+        leadership.log.confirmLeadership(() -> {
+            Mailbox mailbox = leadership.state.findMailbox(query.mailboxId());
+            Departure departure = leadership.state.departures.get(new Departure.Key(query.mailboxId(), query.moveId()));
+            responder.accept(new DataResponse.MoveState((mailbox != null && mailbox.isMoving(query.moveId()))
+                    || (departure != null && departure.reservationId() == query.reservationId())));
+        });
+    }
+}

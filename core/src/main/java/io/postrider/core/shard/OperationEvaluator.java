@@ -1,0 +1,214 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Diagnostics;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.HeldRequest.Item;
+import io.postrider.core.state.Failures;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the results of reads, and of changes that finish later, from the applied state. */
+final class OperationEvaluator {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private final Leadership leadership;
+    private final ShardState state;
+    private final HandlerScheduler scheduler;
+    private final MoveDriver moves;
+
+    OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        this.moves = moves;
+        state = leadership.state;
+    }
+
+    /** Accepted messages never change, so a deposed leader can return fewer of them but no wrong one. */
+    boolean toleratesStaleState(Item item) {
+        Mailbox mailbox = state.findMailbox(item.request.mailboxId());
+        return item.operation instanceof Operation.Poll poll
+                && mailbox != null
+                && mailbox.findSubscription(poll.name()) != null;
+    }
+
+    /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
+    void evaluate(Item item) {
+        Mailbox mailbox = state.findMailbox(item.request.mailboxId());
+        OperationResult result = item.isResponseFull()
+                ? requestRetry(item, leadership.context.loop().getNanoTime())
+                : mailbox == null ? evaluateAbsent(item) : evaluatePresent(item, mailbox);
+        if (result != null) {
+            item.finish(result);
+        } else if (mailbox != null) {
+            item.result = requestRetry(item, measureProgress(item, mailbox));
+        }
+    }
+
+    private static OperationResult requestRetry(Item item, long progress) {
+        return new OperationResult.Pending(item.resumeToken, progress);
+    }
+
+    private long measureProgress(Item item, Mailbox mailbox) {
+        if (item.operation instanceof Operation.Move) {
+            OutgoingMove move = moves.findMove(mailbox);
+            return mailbox.moveId + (move == null ? 0 : move.getLastProgressMs());
+        }
+        String groupName = switch (item.operation) {
+            case Operation.DetachGroup detach -> detach.group();
+            case Operation.GetBriefcase get -> get.group();
+            default -> null;
+        };
+        long endOffset = item.resumeToken == 0 ? Long.MAX_VALUE : item.resumeToken - 1;
+        long progress = mailbox.outbox == null || groupName != null ? 0 : mailbox.outbox.getCompletedCount();
+        for (Group group : mailbox.groups) {
+            progress += groupName == null || groupName.equals(group.getName()) ? Math.min(group.cursor, endOffset) : 0;
+        }
+        return progress;
+    }
+
+    private @Nullable OperationResult evaluateAbsent(Item item) {
+        long mailboxId = item.request.mailboxId();
+        if (item.operation instanceof Operation.Delete delete && state.deletions.containsKey(mailboxId)) {
+            return delete.awaitResult() ? null : OperationResult.COMPLETED;
+        }
+        item.result = new OperationResult.NotHere(state.findHint(mailboxId));
+        return state.reservations.containsKey(mailboxId) ? null : item.result;
+    }
+
+    private @Nullable OperationResult evaluatePresent(Item item, Mailbox mailbox) {
+        return switch (item.operation) {
+            case Operation.Deduplicated operation -> {
+                if (mailbox.requests.find(item.request.requestId()) != null) {
+                    yield mailbox.requests.findResult(item.request.requestId());
+                }
+                yield mailbox.isBlockedByDetach(operation) ? null : requestRetry(item, 0);
+            }
+            case Operation.Delete delete
+            when mailbox.deleting && delete.awaitResult() && !delete.force() -> {
+                Group suspended = mailbox.findSuspendedGroup();
+                yield suspended == null ? null : Failures.describeSuspension(suspended);
+            }
+            case Operation.GetChannel get -> {
+                Channel channel = mailbox.channels.findBySender(get.sender());
+                yield channel == null
+                        ? new OperationResult.ChannelState(0, 0, 0)
+                        : new OperationResult.ChannelState(
+                                channel.id, channel.sender.identity().generation(), channel.lastSequence);
+            }
+            case Operation.Locate _ ->
+                new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
+            case Operation.Describe _ ->
+                new OperationResult.Described(
+                        Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox)));
+            case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
+            case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
+            case Operation.Poll poll -> pollMessages(mailbox, poll);
+            case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
+            case Operation.ReadLog read -> readLog(mailbox, read.afterId());
+            // The mailbox arrived after the request, so the change has not been logged.
+            default -> requestRetry(item, 0);
+        };
+    }
+
+    /** Waits for the runs that had started at the first attempt, but not for the backlog. */
+    private @Nullable OperationResult readBriefcase(Item item, Mailbox mailbox, String groupName) {
+        Group group = mailbox.findGroup(groupName);
+        if (group == null) {
+            return Failures.describeMissingGroup(mailbox, groupName);
+        }
+        long targetOffset = fixTargetOffset(item, mailbox, group.getStartedOffset());
+        if (!awaitCommit(group, targetOffset) && !(group.briefcase != null && isPaused(group))) {
+            return null;
+        }
+        return group.briefcase == null
+                ? Failures.describeSuspension(group)
+                : new OperationResult.BriefcaseValue(group.briefcase.read());
+    }
+
+    private boolean isPaused(Group group) {
+        return group.cursor == group.getStartedOffset()
+                && group.mailbox.getUndeliveredBytes()
+                        > leadership.context.getLimits().maxOutboxBytes();
+    }
+
+    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {
+        long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
+        boolean isHandled = true;
+        for (Group group : mailbox.groups) {
+            isHandled &= awaitCommit(group, targetOffset);
+        }
+        if (!isHandled || (mailbox.outbox != null && mailbox.outbox.hasEffectCausedBefore(targetOffset))) {
+            return null;
+        }
+        return new OperationResult.Handled(
+                targetOffset,
+                Arrays.stream(mailbox.groups)
+                        .filter(group -> group.error != null)
+                        .map(Descriptions::describeGroup)
+                        .toList(),
+                mailbox.getRoutes().stream().map(route -> route.destination).toList());
+    }
+
+    /** The resume token keeps the target fixed across attempts, so that continuous traffic cannot prolong the wait. */
+    private static long fixTargetOffset(Item item, Mailbox mailbox, long offset) {
+        if (item.resumeToken == 0) {
+            item.resumeToken = offset + 1;
+        }
+        return Math.min(item.resumeToken - 1, mailbox.inbox.getNextOffset());
+    }
+
+    /** Returns true if the group is suspended or has committed up to {@code offset}, and otherwise asks it to commit. */
+    private boolean awaitCommit(Group group, long offset) {
+        if (group.error != null || group.hasCommitted(offset)) {
+            return true;
+        }
+        scheduler.requestCommit(group, offset);
+        return false;
+    }
+
+    private @Nullable OperationResult pollMessages(Mailbox mailbox, Operation.Poll poll) {
+        Subscription subscription = mailbox.findSubscription(poll.name());
+        if (subscription == null) {
+            return Failures.describeMissingSubscription(mailbox, poll.name());
+        }
+        Inbox inbox = mailbox.inbox;
+        int maxBytes = Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES);
+        ByteWriter records = new ByteWriter();
+        long offset = inbox.findMessage(Math.max(poll.fromOffset(), subscription.cursor()));
+        for (; offset < inbox.getNextOffset() && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
+            records.writeLong(offset);
+            state.store.copyRecord(inbox.getReference(offset), records);
+        }
+        return records.getSize() == 0 ? null : new OperationResult.Messages(offset, records.toSlice());
+    }
+
+    private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {
+        int fromIndex =
+                letters.isEmpty() ? 0 : Math.clamp(afterId - letters.getFirst().id() + 1, 0, letters.size());
+        int toIndex = fromIndex;
+        for (long byteCount = 0; toIndex < letters.size() && byteCount < MAX_PAGE_BYTES; toIndex++) {
+            byteCount += Diagnostics.measureDeadLetter(letters.get(toIndex));
+        }
+        return new OperationResult.DeadLetters(List.copyOf(letters.subList(fromIndex, toIndex)));
+    }
+
+    private static @Nullable OperationResult readLog(Mailbox mailbox, long afterId) {
+        List<LogLine> lines = mailbox.diagnostics == null
+                ? List.of()
+                : mailbox.diagnostics.getLogLines().stream()
+                        .filter(line -> line.id() > afterId)
+                        .toList();
+        return lines.isEmpty() ? null : new OperationResult.LogLines(lines);
+    }
+}

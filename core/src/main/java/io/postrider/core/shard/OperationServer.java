@@ -1,0 +1,182 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.policy.PolicyService;
+import io.postrider.core.shard.HeldRequest.Item;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes operations through validation, controllers and the log, and then keeps unfinished ones waiting on their mailbox.
+ * A result is derived only from state that a log entry or a quorum has shown to be current.
+ */
+final class OperationServer {
+    private final Leadership leadership;
+    private final OperationEvaluator evaluator;
+    private final Long2ObjectOpenHashMap<List<Item>> waitingItems = new Long2ObjectOpenHashMap<>();
+    private final List<Item> wokenItems = new ArrayList<>();
+    private final DeferredTask evaluation;
+
+    OperationServer(Leadership leadership, OperationEvaluator evaluator) {
+        this.leadership = leadership;
+        this.evaluator = evaluator;
+        evaluation = new DeferredTask(leadership, 0, this::evaluateWokenItems);
+    }
+
+    void onExecute(DataRequest.Execute request, Role role, Consumer<Response> responder) {
+        HeldRequest call = new HeldRequest(leadership, this::removeWaitingItems, responder);
+        int[] remainingStepCount = {request.groups().size() + 1};
+        Runnable onStepDone = () -> {
+            if (--remainingStepCount[0] == 0 && !leadership.hasEnded()) {
+                call.items.forEach(this::evaluateItem);
+                call.hold();
+            }
+        };
+        boolean needsBarrier = false;
+        for (DataRequest.OperationGroup group : request.groups()) {
+            List<Item> items = call.addItems(group);
+            Failure failure = OperationValidator.validate(group, role, leadership.context.validator());
+            if (failure != null) {
+                refuseItems(items, failure, onStepDone);
+            } else if (group.operation() instanceof Operation.Read) {
+                needsBarrier |= !items.stream().allMatch(evaluator::toleratesStaleState);
+                onStepDone.run();
+            } else {
+                startChange(group.operation(), items, onStepDone);
+            }
+        }
+        if (needsBarrier) {
+            leadership.log.confirmLeadership(onStepDone);
+        } else {
+            onStepDone.run();
+        }
+    }
+
+    void wakeItems(long mailboxId) {
+        List<Item> items = waitingItems.remove(mailboxId);
+        if (items != null) {
+            setWatched(mailboxId, false);
+            wokenItems.addAll(items);
+            evaluation.request();
+        }
+    }
+
+    private static void refuseItems(List<Item> items, Failure failure, Runnable onDone) {
+        items.forEach(item -> item.finish(failure));
+        onDone.run();
+    }
+
+    private void startChange(Operation operation, List<Item> items, Runnable onDone) {
+        CodePreparation.prepareGroups(leadership, OperationValidator.getGroups(operation), Slice.EMPTY, failure -> {
+            if (failure == null) {
+                checkControllers(operation, items, onDone);
+            } else {
+                refuseItems(items, failure, onDone);
+            }
+        });
+    }
+
+    /** An item whose mailbox is absent is not logged, because the mailbox's controller has not seen it. */
+    private void checkControllers(Operation operation, List<Item> items, Runnable onDone) {
+        List<Item> newItems = new ArrayList<>();
+        List<Item> checkedItems = new ArrayList<>();
+        List<PolicyService.Check> checks = new ArrayList<>();
+        for (Item item : items) {
+            Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+            if (mailbox != null
+                    && !(operation instanceof Operation.Deduplicated
+                            && mailbox.requests.find(item.request.requestId()) != null)) {
+                newItems.add(item);
+                for (PolicyService.Check check :
+                        OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {
+                    checks.add(check);
+                    checkedItems.add(item);
+                }
+            }
+        }
+        Consumer<List<@Nullable String>> onChecked = reasons -> {
+            for (int index = 0; index < reasons.size(); index++) {
+                if (reasons.get(index) != null && checkedItems.get(index).isOpen()) {
+                    checkedItems
+                            .get(index)
+                            .finish(new Failure(
+                                    ErrorCode.VETOED, checks.get(index).hook() + " refused: " + reasons.get(index)));
+                }
+            }
+            proposeChange(operation, newItems.stream().filter(Item::isOpen).toList(), onDone);
+        };
+        if (checks.isEmpty()) {
+            onChecked.accept(new ArrayList<>());
+        } else {
+            leadership.context.policy().check(checks, onChecked);
+        }
+    }
+
+    private void proposeChange(Operation operation, List<Item> items, Runnable onDone) {
+        if (items.isEmpty()) {
+            onDone.run();
+            return;
+        }
+        List<DataRequest.Item> requests =
+                items.stream().map(item -> item.request).toList();
+        leadership.propose(
+                new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
+                24L * items.size(),
+                response -> {
+                    List<OperationResult> results = ((DataResponse.Executed) response).results();
+                    for (int index = 0; index < results.size(); index++) {
+                        if (!(results.get(index) instanceof OperationResult.Pending)) {
+                            items.get(index).finish(results.get(index));
+                        }
+                    }
+                    leadership.execute(onDone);
+                });
+    }
+
+    private void evaluateWokenItems() {
+        wokenItems.forEach(this::evaluateItem);
+        wokenItems.clear();
+    }
+
+    private void evaluateItem(Item item) {
+        if (item.isOpen()) {
+            evaluator.evaluate(item);
+        }
+        if (item.isOpen()) {
+            waitingItems
+                    .computeIfAbsent(item.request.mailboxId(), _ -> new ArrayList<>(1))
+                    .add(item);
+            setWatched(item.request.mailboxId(), true);
+        }
+    }
+
+    private void removeWaitingItems(HeldRequest call) {
+        for (Item item : call.items) {
+            List<Item> items = item.finished ? null : waitingItems.get(item.request.mailboxId());
+            if (items != null && items.remove(item) && items.isEmpty()) {
+                waitingItems.remove(item.request.mailboxId());
+                setWatched(item.request.mailboxId(), false);
+            }
+        }
+    }
+
+    private void setWatched(long mailboxId, boolean watched) {
+        Mailbox mailbox = leadership.state.findMailbox(mailboxId);
+        if (mailbox != null) {
+            mailbox.watched = watched;
+        }
+    }
+}

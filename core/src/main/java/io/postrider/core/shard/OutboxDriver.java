@@ -1,0 +1,195 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers committed effects: starts a sender for each route with entries, and runs control effects one at a time. */
+final class OutboxDriver {
+    private static final int CONFIRMATION_DELAY_MS = 10;
+
+    private final Leadership leadership;
+    private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
+    private final List<RouteSender> unconfirmedSenders = new ArrayList<>();
+    private final DeferredTask confirmation;
+
+    /** The running control effect of a mailbox, and the senders that wait behind control effects. */
+    private static final class ControlProgress {
+        final PriorityQueue<BlockedSender> blockedSenders = new PriorityQueue<>(
+                Comparator.comparingLong(blocked -> blocked.entry().sendIndex()));
+        Cancellable call = Cancellable.NONE;
+        long startedSequence;
+    }
+
+    private record BlockedSender(OutboxEntry entry, RouteSender sender) {}
+
+    OutboxDriver(Leadership leadership) {
+        this.leadership = leadership;
+        confirmation = new DeferredTask(leadership, CONFIRMATION_DELAY_MS, this::proposeConfirmations);
+    }
+
+    void onMailboxAdded(Mailbox mailbox) {
+        for (Route route : mailbox.getRoutes()) {
+            startSender(mailbox, route, true);
+        }
+    }
+
+    void onMailboxRemoved(Mailbox mailbox) {
+        mailbox.getRoutes().forEach(OutboxDriver::stopSender);
+        ControlProgress progress = controlProgress.remove(mailbox.id);
+        if (progress != null) {
+            progress.call.cancel();
+        }
+    }
+
+    void onSendQueued(Mailbox mailbox, Route route) {
+        if (route.sender instanceof RouteSender sender) {
+            sender.addEntry(route.entries.getLast());
+        } else {
+            startSender(mailbox, route, false);
+        }
+    }
+
+    void onRouteReset(Mailbox mailbox, Route route) {
+        stopSender(route);
+        startSender(mailbox, route, false);
+    }
+
+    void onMailboxChanged(Mailbox mailbox) {
+        Outbox outbox = mailbox.outbox;
+        if (outbox == null || (!outbox.hasControls() && !controlProgress.containsKey(mailbox.id))) {
+            return;
+        }
+        ControlProgress progress = getProgress(mailbox);
+        while (!progress.blockedSenders.isEmpty()
+                && outbox.isReleased(progress.blockedSenders.element().entry())) {
+            progress.blockedSenders.remove().sender().unblock();
+        }
+        OutboxEntry control = outbox.findReleasedControl();
+        long sequence = outbox.getControlSequence();
+        if (control != null && progress.startedSequence != sequence) {
+            progress.startedSequence = sequence;
+            progress.call = leadership.track(complete -> runControl(
+                    mailbox,
+                    control.effect(),
+                    new RequestId(-mailbox.id, sequence),
+                    failure -> complete.accept(() -> leadership.propose(
+                            new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure)))));
+        } else if (!outbox.hasControls()) {
+            controlProgress.remove(mailbox.id);
+        }
+    }
+
+    /** Unblocks {@code sender} once the control effects before {@code entry} are complete. */
+    void awaitRelease(Mailbox mailbox, OutboxEntry entry, RouteSender sender) {
+        getProgress(mailbox).blockedSenders.add(new BlockedSender(entry, sender));
+    }
+
+    /** Confirmations only free memory, so they are delayed to cover several acknowledgements each. */
+    void requestConfirmation(RouteSender sender) {
+        unconfirmedSenders.add(sender);
+        confirmation.request();
+    }
+
+    private void proposeConfirmations() {
+        unconfirmedSenders.forEach(RouteSender::proposeConfirmation);
+        unconfirmedSenders.clear();
+    }
+
+    private ControlProgress getProgress(Mailbox mailbox) {
+        return controlProgress.computeIfAbsent(mailbox.id, _ -> new ControlProgress());
+    }
+
+    private Cancellable runControl(
+            Mailbox source, Effect effect, RequestId requestId, Consumer<@Nullable Failure> callback) {
+        ClusterAccess cluster = leadership.context.cluster();
+        ClusterAccess.OperationCallback onResult =
+                (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
+        return switch (effect) {
+            case Effect.MoveMailbox move -> cluster.moveMailbox(move.mailbox(), move.target(), requestId, onResult);
+            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), callback);
+            case Effect.AttachGroups attach ->
+                executeOnBoundTarget(
+                        source, attach.mailbox(), requestId, new Operation.AttachGroups(attach.groups()), onResult);
+            case Effect.DetachGroup detach ->
+                executeOnBoundTarget(
+                        source,
+                        detach.mailbox(),
+                        requestId,
+                        new Operation.DetachGroup(detach.group(), detach.force(), false),
+                        onResult);
+            // Waiting for the deletion could deadlock, because a deletion waits for the mailbox's outbox.
+            case Effect.DeleteMailbox delete ->
+                executeOnBoundTarget(
+                        source,
+                        delete.mailbox(),
+                        RequestId.NONE,
+                        new Operation.Delete(delete.force(), false),
+                        (_, result) -> callback.accept(
+                                result instanceof Failure failure && failure.code() != ErrorCode.MAILBOX_NOT_FOUND
+                                        ? failure
+                                        : null));
+            default -> throw new IllegalArgumentException("not a control effect: " + effect);
+        };
+    }
+
+    /** Commits the target's id first, so that a retry cannot act on a later mailbox of the same name. */
+    private Cancellable executeOnBoundTarget(
+            Mailbox source,
+            String target,
+            RequestId requestId,
+            Operation operation,
+            ClusterAccess.OperationCallback onResult) {
+        ClusterAccess cluster = leadership.context.cluster();
+        Outbox outbox = source.getOrCreateOutbox();
+        long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
+        if (boundId != 0) {
+            return cluster.execute(target, boundId, requestId, operation, onResult);
+        }
+        Cancellable[] step = new Cancellable[1];
+        step[0] = cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
+            if (result instanceof Failure) {
+                onResult.onResult(targetId, result);
+                return;
+            }
+            Runnable onBound = () -> step[0] = cluster.execute(target, targetId, requestId, operation, onResult);
+            step[0] = leadership.track(complete -> {
+                leadership.propose(
+                        new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),
+                        0,
+                        _ -> complete.accept(onBound));
+                return Cancellable.NONE;
+            });
+        });
+        return () -> step[0].cancel();
+    }
+
+    private void startSender(Mailbox mailbox, Route route, boolean inherited) {
+        if (!route.entries.isEmpty()) {
+            route.sender = new RouteSender(leadership, this, mailbox, route, inherited);
+        }
+    }
+
+    private static void stopSender(Route route) {
+        if (route.sender != null) {
+            route.sender.cancel();
+        }
+        route.sender = null;
+    }
+}

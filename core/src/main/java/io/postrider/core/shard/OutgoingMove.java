@@ -1,0 +1,198 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Departure;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source's side of one move: reserve, copy in rounds while the mailbox serves, depart, and deliver the remainder.
+ *
+ * <p>None of this progress is replicated. A new leader reserves again, or copies a departed mailbox from the start.
+ */
+final class OutgoingMove {
+    private static final long STALL_TIMEOUT_MS = 15_000;
+    private static final long MAX_HANDLER_WAIT_MS = 2000;
+    private static final int ROUNDS_BEFORE_THROTTLING = 6;
+    private static final int MAX_ROUNDS = 10;
+    private static final int MIN_MESSAGES_FOR_WARM_UP = 10_000;
+    private static final int SAMPLE_BYTES = 16 << 10;
+
+    final Mailbox mailbox;
+    final long moveId;
+    final int destinationShardId;
+    final long startMs;
+
+    private final Leadership leadership;
+    private final MoveDriver driver;
+    /** For each group that was running at the start, the cursor that shows that this run has committed. */
+    private final Map<Integer, Long> awaitedCursors = new HashMap<>();
+
+    private Phase phase = Phase.RESERVING;
+    private Cancellable reservation = Cancellable.NONE;
+    private Cancellable stallCheck = Cancellable.NONE;
+    private @Nullable MailboxTransfer transfer;
+    private long reservationId;
+    private int roundCount;
+
+    /** The progress of the move. */
+    enum Phase {
+        RESERVING,
+        COPYING,
+        DEPARTING,
+        ABORTING
+    }
+
+    OutgoingMove(Leadership leadership, MoveDriver driver, Mailbox mailbox) {
+        this.leadership = leadership;
+        this.driver = driver;
+        this.mailbox = mailbox;
+        moveId = mailbox.moveId;
+        destinationShardId = mailbox.moves.getFirst().move().destinationShardId();
+        startMs = leadership.getMonotonicMs();
+    }
+
+    String getPhaseName() {
+        return phase.name().toLowerCase(Locale.ROOT);
+    }
+
+    long getLastProgressMs() {
+        return transfer == null ? startMs : transfer.getLastProgressMs();
+    }
+
+    long getIdleMs() {
+        return leadership.getMonotonicMs() - getLastProgressMs();
+    }
+
+    void start(HandlerScheduler scheduler) {
+        List<GroupSpec> groups = new ArrayList<>();
+        for (Group group : mailbox.groups) {
+            groups.add(group.getLatestDefinition().toSpec());
+            // Without this wait, frequent moves could discard every run of a slow handler.
+            awaitedCursors.put(group.id, group.getStartedOffset());
+            scheduler.requestCommit(group, group.getStartedOffset());
+        }
+        reservation = leadership.callShard(
+                destinationShardId,
+                new DataRequest.Reserve(
+                        mailbox.id,
+                        moveId,
+                        mailbox.name,
+                        leadership.context.shardId(),
+                        leadership.context.node(),
+                        groups,
+                        mailbox.controller,
+                        copyWarmUpSample()),
+                this::onReserved);
+        stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
+    }
+
+    /** Starts the next round or proposes the departure, if the current round and the running handlers are done. */
+    void advance() {
+        if (phase != Phase.COPYING || transfer == null || transfer.isBusy()) {
+            return;
+        }
+        boolean isRemainderSmall = transfer.estimateRemainingBytes()
+                <= (roundCount == 0 ? 1L : 4L) * leadership.context.settings().chunkBytes();
+        if (!isRemainderSmall && roundCount < MAX_ROUNDS) {
+            if (++roundCount > ROUNDS_BEFORE_THROTTLING) {
+                driver.throttledMailboxIds.add(mailbox.id);
+            }
+            transfer.copyRound(this::advance, this::abort);
+        } else if (haveRunningHandlersCommitted()) {
+            phase = Phase.DEPARTING;
+            leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId));
+        }
+    }
+
+    void deliver(Departure departure) {
+        phase = Phase.DEPARTING;
+        stallCheck.cancel();
+        if (transfer == null) {
+            transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, departure.reservationId());
+        }
+        transfer.copyRemainder(() -> driver.onArrived(this, departure));
+    }
+
+    void cancel() {
+        phase = Phase.ABORTING;
+        reservation.cancel();
+        stallCheck.cancel();
+        if (transfer != null) {
+            transfer.cancel();
+        }
+    }
+
+    /** Returns recent messages with which the destination can warm the code, if the mailbox is busy enough to need it. */
+    private Slice copyWarmUpSample() {
+        if (mailbox.channels.asList().stream()
+                        .mapToLong(Channel::getRecentMessageCount)
+                        .sum()
+                < MIN_MESSAGES_FOR_WARM_UP) {
+            return Slice.EMPTY;
+        }
+        Inbox inbox = mailbox.inbox;
+        ByteWriter sample = new ByteWriter();
+        for (long offset = inbox.findMessage(inbox.getFirstOffset());
+                offset < inbox.getNextOffset() && sample.getSize() < SAMPLE_BYTES;
+                offset = inbox.findMessage(offset + 1)) {
+            leadership.state.store.copyRecord(inbox.getReference(offset), sample);
+        }
+        return sample.toSlice();
+    }
+
+    private void onReserved(Response response) {
+        if (response instanceof DataResponse.Reserved reserved) {
+            phase = Phase.COPYING;
+            reservationId = reserved.reservationId();
+            transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, reservationId);
+            advance();
+        } else {
+            abort((Failure) response);
+        }
+    }
+
+    private boolean haveRunningHandlersCommitted() {
+        return Arrays.stream(mailbox.groups)
+                .allMatch(group -> group.error != null || group.cursor >= awaitedCursors.getOrDefault(group.id, 0L));
+    }
+
+    private void checkProgress() {
+        awaitedCursors.clear();
+        advance();
+        if (phase == Phase.DEPARTING) {
+            return;
+        }
+        if (getIdleMs() < STALL_TIMEOUT_MS) {
+            stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
+        } else {
+            abort(new Failure(
+                    ErrorCode.MOVE_ABORTED,
+                    "destination shard " + destinationShardId + " of '" + mailbox.name + "' did not answer for "
+                            + STALL_TIMEOUT_MS + " ms"));
+        }
+    }
+
+    private void abort(Failure failure) {
+        cancel();
+        leadership.propose(new Command.AbortMove(mailbox.id, moveId, failure));
+    }
+}

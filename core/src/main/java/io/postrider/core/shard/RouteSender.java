@@ -1,0 +1,146 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the channel of a route, or sends its entries on the committed channel. Any change of channel replaces it. */
+final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
+    private final Leadership leadership;
+    private final OutboxDriver driver;
+    private final Mailbox mailbox;
+    private final Route route;
+    private final ArrayDeque<OutboxEntry> unsent;
+    /** An earlier leader or shard may have delivered the messages up to this sequence number. */
+    private final long inheritedSequence;
+
+    private ClusterAccess.@Nullable OutboundChannel channel;
+    private @Nullable Cancellable opening;
+    private long sentSequence;
+    private long acknowledgedSequence;
+    private boolean confirmationRequested;
+    private boolean blocked;
+    private boolean stopped;
+
+    RouteSender(Leadership leadership, OutboxDriver driver, Mailbox mailbox, Route route, boolean inherited) {
+        this.leadership = leadership;
+        this.driver = driver;
+        this.mailbox = mailbox;
+        this.route = route;
+        unsent = new ArrayDeque<>(route.entries);
+        sentSequence = route.deliveredSequence;
+        acknowledgedSequence = sentSequence;
+        sendReleasedEntries();
+        inheritedSequence = inherited ? sentSequence : 0;
+    }
+
+    void addEntry(OutboxEntry entry) {
+        unsent.add(entry);
+        sendReleasedEntries();
+    }
+
+    void unblock() {
+        blocked = false;
+        sendReleasedEntries();
+    }
+
+    void proposeConfirmation() {
+        confirmationRequested = false;
+        if (!stopped) {
+            leadership.propose(new Command.ConfirmSends(
+                    mailbox.id, mailbox.epoch, route.destination, route.id, acknowledgedSequence));
+        }
+    }
+
+    @Override
+    public void onAcknowledged(long sequence) {
+        // After a failover, the destination can be ahead of what this sender has sent.
+        acknowledgedSequence = Math.min(sequence, sentSequence);
+        if (!confirmationRequested) {
+            confirmationRequested = true;
+            driver.requestConfirmation(this);
+        }
+    }
+
+    /** A message that a deleted mailbox may have accepted must not also reach a new mailbox of the same name. */
+    @Override
+    public void onFailed(Failure failure, boolean inDoubt) {
+        proposeConfirmation();
+        proposeFailure(inDoubt ? sentSequence : inheritedSequence, failure);
+    }
+
+    @Override
+    public void cancel() {
+        stopped = true;
+        if (channel != null) {
+            channel.cancel();
+        }
+        if (opening != null) {
+            opening.cancel();
+        }
+    }
+
+    private void sendReleasedEntries() {
+        while (!stopped && !blocked && opening == null && !unsent.isEmpty()) {
+            if (!mailbox.getOrCreateOutbox().isReleased(unsent.getFirst())) {
+                blocked = true;
+                driver.awaitRelease(mailbox, unsent.getFirst(), this);
+            } else if (route.destinationId == 0) {
+                openChannel();
+            } else {
+                if (channel == null) {
+                    channel = leadership
+                            .context
+                            .cluster()
+                            .resumeChannel(
+                                    route.destination, route.destinationId, route.channelId, sentSequence + 1, this);
+                }
+                sentSequence++;
+                channel.send(((Effect.Send) unsent.removeFirst().effect()).body());
+            }
+        }
+    }
+
+    private void openChannel() {
+        // The key must differ from those of earlier mailboxes with this name.
+        long channelKey = mailbox.id * 0x9e3779b97f4a7c15L + route.id;
+        SenderIdentity identity = new SenderIdentity(
+                SenderIdentity.Kind.OUTBOX,
+                mailbox.name,
+                channelKey,
+                leadership.context.node().site());
+        long releasedCount =
+                unsent.stream().filter(mailbox.getOrCreateOutbox()::isReleased).count();
+        opening = leadership.callMailbox(
+                route.destination, 0, RequestId.NONE, new Operation.OpenChannel(identity), (destinationId, result) -> {
+                    if (result instanceof OperationResult.ChannelState opened) {
+                        leadership.propose(new Command.BindRoute(
+                                mailbox.id,
+                                mailbox.epoch,
+                                route.destination,
+                                route.id,
+                                destinationId,
+                                opened.channelId()));
+                    } else {
+                        proposeFailure(releasedCount, (Failure) result);
+                    }
+                });
+    }
+
+    private void proposeFailure(long sequence, Failure failure) {
+        leadership.propose(
+                new Command.FailSends(mailbox.id, mailbox.epoch, route.destination, route.id, sequence, failure));
+        stopped = true;
+    }
+}

@@ -1,0 +1,18 @@
+package io.postrider.core.shard;
+
+import io.postrider.protocol.model.ShardReport;
+
+/** The work that a replica has done as the leader since its process started. */
+final class ShardCounters {
+    long acceptedMessages;
+    long acceptedBytes;
+    long handlerRuns;
+    long commits;
+    long handlerFailures;
+    long completedMoves;
+
+    ShardReport.Totals toTotals() {
+        return new ShardReport.Totals(
+                acceptedMessages, acceptedBytes, handlerRuns, commits, handlerFailures, completedMoves);
+    }
+}

@@ -1,0 +1,169 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.core.state.ChannelClosure;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Departure;
+import io.postrider.core.state.ShardListener;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import java.util.function.Consumer;
+
+/** Connects the leader's services to requests and to applied commands. A new leader resumes all work from the state. */
+final class ShardLeader implements ShardListener {
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+    private final TimerDriver timers;
+    private final OutboxDriver outboxes;
+    private final MoveDriver moves;
+    private final ArrivalServer arrivals;
+    private final CleanupDriver cleanup;
+    private final AppendServer appends;
+    private final OperationServer operations;
+    private final ShardReporter reporter;
+
+    ShardLeader(Leadership leadership) {
+        this.leadership = leadership;
+        leadership.propose(new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits()));
+        scheduler = new HandlerScheduler(leadership);
+        timers = new TimerDriver(leadership);
+        outboxes = new OutboxDriver(leadership);
+        cleanup = new CleanupDriver(leadership);
+        moves = new MoveDriver(leadership, scheduler, cleanup);
+        arrivals = new ArrivalServer(leadership);
+        appends = new AppendServer(leadership, scheduler, moves);
+        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
+        reporter = new ShardReporter(leadership, moves);
+        ShardState state = leadership.state;
+        state.getMailboxes().forEach(this::onMailboxAdded);
+        state.departures.values().forEach(this::onDeparted);
+        state.deletions.values().forEach(this::onDeleted);
+        state.closures.forEach(this::onClosureQueued);
+    }
+
+    void close() {
+        leadership.end();
+        for (Mailbox mailbox : leadership.state.getMailboxes()) {
+            mailbox.scheduled = false;
+            mailbox.watched = false;
+            mailbox.changeTracker = null;
+            outboxes.onMailboxRemoved(mailbox);
+        }
+        scheduler.close();
+    }
+
+    void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
+        Role requiredRole = switch (request) {
+            case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
+            case DataRequest.GetReport _ -> Role.OPERATOR;
+            default -> Role.NODE;
+        };
+        Failure refusal = OperationValidator.checkRole(request, requiredRole, role);
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        switch (request) {
+            case DataRequest.Append append -> appends.onAppend(append.runs(), role, responder);
+            case DataRequest.Execute execute -> operations.onExecute(execute, role, responder);
+            case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
+            case DataRequest.Install install -> leadership.propose(new Command.InstallMailboxes(install), 0, responder);
+            case DataRequest.Reserve reserve -> arrivals.onReserve(reserve, responder);
+            case DataRequest.CopyChunk chunk -> arrivals.onChunk(chunk, responder);
+            case DataRequest.QueryMove query -> moves.onQuery(query, responder);
+        }
+    }
+
+    @Override
+    public void onMessagesAccepted(Mailbox mailbox, int messageCount) {
+        reporter.countMessages(mailbox, messageCount);
+        scheduler.schedule(mailbox);
+        if (mailbox.watched) {
+            operations.wakeItems(mailbox.id);
+        }
+    }
+
+    @Override
+    public void onMailboxAdded(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            group.clearExecution();
+            onGroupReset(group);
+        }
+        outboxes.onMailboxAdded(mailbox);
+        operations.wakeItems(mailbox.id);
+        onMailboxChanged(mailbox);
+    }
+
+    @Override
+    public void onMailboxChanged(Mailbox mailbox) {
+        scheduler.schedule(mailbox);
+        outboxes.onMailboxChanged(mailbox);
+        reporter.onMailboxChanged(mailbox);
+        moves.onMailboxChanged(mailbox);
+        if (mailbox.watched) {
+            operations.wakeItems(mailbox.id);
+        }
+    }
+
+    @Override
+    public void onMailboxRemoved(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            onGroupRemoved(group);
+        }
+        outboxes.onMailboxRemoved(mailbox);
+        moves.onMailboxRemoved(mailbox);
+        reporter.onMailboxRemoved(mailbox);
+        operations.wakeItems(mailbox.id);
+    }
+
+    @Override
+    public void onGroupReset(Group group) {
+        scheduler.resetGroup(group);
+        timers.scheduleTimers(group);
+    }
+
+    @Override
+    public void onGroupRemoved(Group group) {
+        scheduler.removeGroup(group);
+        timers.removeGroup(group);
+    }
+
+    @Override
+    public void onTimerSet(Group group, Timer timer) {
+        timers.scheduleTimer(group, timer);
+    }
+
+    @Override
+    public void onSendQueued(Mailbox mailbox, Route route) {
+        outboxes.onSendQueued(mailbox, route);
+    }
+
+    @Override
+    public void onRouteReset(Mailbox mailbox, Route route) {
+        outboxes.onRouteReset(mailbox, route);
+    }
+
+    @Override
+    public void onDeparted(Departure departure) {
+        moves.onDeparted(departure);
+    }
+
+    @Override
+    public void onDeleted(DirectoryRequest.NamedLocation deletion) {
+        cleanup.removeName(
+                deletion, () -> operations.wakeItems(deletion.location().mailboxId()));
+    }
+
+    @Override
+    public void onClosureQueued(ChannelClosure closure) {
+        cleanup.closeChannel(closure);
+    }
+}

@@ -1,0 +1,181 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.model.ShardReport.Problem;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Tracks the hottest and the unhealthy mailboxes, so that a report does not visit every mailbox. */
+final class ShardReporter {
+    private static final int MAX_LISTED = 100;
+    private static final int HOTTEST_COUNT = 10;
+    private static final int MAX_SAMPLED_MAILBOXES = 2048;
+    private static final long WINDOW_MS = 5000;
+    private static final long STALLED_MOVE_MS = 10_000;
+
+    private final Leadership leadership;
+    private final MoveDriver moves;
+    private final long backlogWarningBytes;
+    private final long maxOutboxBytes;
+    private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2IntOpenHashMap sampledCounts = new Long2IntOpenHashMap();
+    private List<ShardReport.HotMailbox> hottest = List.of();
+    private long windowStartMs;
+    private int sampleInterval = 1;
+    private int unsampledCount;
+    private int nextSampleCount = 1;
+
+    ShardReporter(Leadership leadership, MoveDriver moves) {
+        this.leadership = leadership;
+        this.moves = moves;
+        backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
+        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
+        windowStartMs = leadership.getMonotonicMs();
+    }
+
+    void countMessages(Mailbox mailbox, int messageCount) {
+        leadership.counters.acceptedMessages += messageCount;
+        if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
+            suspects.put(mailbox.id, mailbox);
+        }
+        unsampledCount += messageCount;
+        if (unsampledCount >= nextSampleCount) {
+            sample(mailbox);
+        }
+    }
+
+    void onMailboxChanged(Mailbox mailbox) {
+        if (isUnhealthy(mailbox)) {
+            suspects.put(mailbox.id, mailbox);
+        }
+    }
+
+    void onMailboxRemoved(Mailbox mailbox) {
+        suspects.remove(mailbox.id);
+    }
+
+    ShardReport createReport() {
+        rotateWindow();
+        suspects.values().removeIf(mailbox -> !isUnhealthy(mailbox));
+        List<Problem> problems = new ArrayList<>();
+        int suspendedCount = 0;
+        long deadLetterCount = 0;
+        for (Mailbox mailbox : suspects.values()) {
+            for (Group group : mailbox.groups) {
+                suspendedCount += group.error == null ? 0 : 1;
+            }
+            deadLetterCount += mailbox.getDeadLetters().size();
+            if (problems.size() < MAX_LISTED) {
+                addProblems(mailbox, problems);
+            }
+        }
+        List<OutgoingMove> outgoing = moves.listMoves();
+        List<ShardReport.Move> listedMoves = new ArrayList<>();
+        for (OutgoingMove move : outgoing.subList(0, Math.min(MAX_LISTED, outgoing.size()))) {
+            listedMoves.add(new ShardReport.Move(
+                    move.mailbox.name,
+                    move.destinationShardId,
+                    move.getPhaseName(),
+                    leadership.getMonotonicMs() - move.startMs));
+            if (move.getIdleMs() > STALLED_MOVE_MS) {
+                problems.add(new Problem(
+                        Problem.Kind.STALLED_MOVE,
+                        move.mailbox.name,
+                        "",
+                        "shard " + move.destinationShardId + " has not answered for " + move.getIdleMs() + " ms"));
+            }
+        }
+        return new ShardReport(
+                leadership.context.shardId(),
+                leadership.context.node().id(),
+                leadership.state.getMailboxes().size(),
+                leadership.state.store.getLiveBytes(),
+                suspendedCount,
+                deadLetterCount,
+                outgoing.size(),
+                leadership.counters.toTotals(),
+                problems,
+                listedMoves,
+                hottest);
+    }
+
+    private boolean isUnhealthy(Mailbox mailbox) {
+        return mailbox.findSuspendedGroup() != null
+                || !mailbox.getDeadLetters().isEmpty()
+                || mailbox.inbox.getByteCount() >= backlogWarningBytes
+                || mailbox.getUndeliveredBytes() > maxOutboxBytes;
+    }
+
+    private void addProblems(Mailbox mailbox, List<Problem> problems) {
+        for (Group group : mailbox.groups) {
+            if (group.error != null) {
+                problems.add(new Problem(
+                        Problem.Kind.SUSPENDED_GROUP, mailbox.name, group.getName(), group.error.message()));
+            }
+        }
+        List<DeadLetter> letters = mailbox.getDeadLetters();
+        if (!letters.isEmpty()) {
+            problems.add(new Problem(
+                    Problem.Kind.DEAD_LETTERS,
+                    mailbox.name,
+                    letters.getLast().group(),
+                    letters.size() + " dead letters; the last: "
+                            + letters.getLast().error().message()));
+        }
+        if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
+            problems.add(new Problem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT,
+                    mailbox.name,
+                    "",
+                    "the backlog has " + mailbox.inbox.getByteCount() + " bytes; maxBacklogBytes is "
+                            + leadership.context.getLimits().maxBacklogBytes()));
+        }
+        if (mailbox.getUndeliveredBytes() > maxOutboxBytes) {
+            problems.add(new Problem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT,
+                    mailbox.name,
+                    "",
+                    "handlers are paused: the outbox and dead letters have " + mailbox.getUndeliveredBytes()
+                            + " bytes; maxOutboxBytes is " + maxOutboxBytes));
+        }
+    }
+
+    /** Attributes the messages since the last sample to this mailbox. Random intervals avoid aliasing. */
+    private void sample(Mailbox mailbox) {
+        rotateWindow();
+        if (sampledCounts.size() < MAX_SAMPLED_MAILBOXES || sampledCounts.containsKey(mailbox.id)) {
+            sampledCounts.addTo(mailbox.id, unsampledCount);
+        }
+        unsampledCount = 0;
+        nextSampleCount = 1 + leadership.context.loop().getRandom().nextInt(sampleInterval);
+        sampleInterval = Math.min(sampleInterval + 1, 1024);
+    }
+
+    private void rotateWindow() {
+        long elapsedMs = leadership.getMonotonicMs() - windowStartMs;
+        if (elapsedMs < WINDOW_MS) {
+            return;
+        }
+        List<ShardReport.HotMailbox> rates = new ArrayList<>();
+        sampledCounts.forEach((mailboxId, count) -> {
+            Mailbox mailbox = leadership.state.findMailbox(mailboxId);
+            if (mailbox != null) {
+                rates.add(new ShardReport.HotMailbox(mailbox.name, count * 1000.0 / elapsedMs));
+            }
+        });
+        hottest = rates.stream()
+                .sorted(Comparator.comparingDouble(ShardReport.HotMailbox::messagesPerSecond)
+                        .reversed())
+                .limit(HOTTEST_COUNT)
+                .toList();
+        sampledCounts.clear();
+        sampleInterval = 1;
+        windowStartMs += elapsedMs;
+    }
+}

@@ -1,0 +1,161 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** Determines the next task of a group and adds it to its lane's batch. */
+final class TaskPlanner {
+    private static final int MAX_TASK_BYTES = 1 << 20;
+    private static final long MAX_UNCOMMITTED_BYTES = 256 << 10;
+
+    private final Lane lane;
+    private final EventLoop loop;
+    private final MessageStore store;
+    private final int commitEventCount;
+    private final long commitBytes;
+    private final long maxOutboxBytes;
+    // The groups of a mailbox are usually planned in succession and need the same messages.
+    private @Nullable Mailbox copiedMailbox;
+    private long copiedFirstOffset;
+    private int copiedCount;
+    private int copiedPosition;
+
+    TaskPlanner(Leadership leadership, Lane lane) {
+        this.lane = lane;
+        loop = leadership.context.loop();
+        store = leadership.state.store;
+        commitEventCount = leadership.context.settings().commitEventCount();
+        commitBytes =
+                Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
+        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
+    }
+
+    void startBatch() {
+        copiedMailbox = null;
+    }
+
+    /** Returns null if the group has nothing to do, or must wait for a command that will schedule it again. */
+    WorkBatch.@Nullable Task planTask(Group group) {
+        boolean settled = group.proposedVersion == group.version;
+        if (!group.hasWork() || group.runningLaneIndex != Group.NONE || (group.slot == Group.NONE && !settled)) {
+            return null;
+        }
+        Inbox inbox = group.mailbox.inbox;
+        long endOffset = Math.min(group.getStopOffset(), inbox.getNextOffset());
+        boolean paused = group.mailbox.getUndeliveredBytes() > maxOutboxBytes;
+        for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
+            if (store.isMessage(inbox.getReference(group.executedOffset))) {
+                return addMessageTask(group, endOffset);
+            }
+            if (!settled) {
+                // Only committed state tells whether an expiration has been superseded.
+                return null;
+            }
+            Event event = inbox.readEvent(group.executedOffset);
+            if (isAddressedTo(group, event)) {
+                return addEventTask(group, event);
+            }
+        }
+        boolean atStop = group.getStopOffset() <= group.executedOffset;
+        if (group.hasUncommittedRuns()) {
+            return addTask(group, Handler.MESSAGE, 0, true);
+        }
+        return atStop && settled && !paused ? addLifecycleTask(group) : null;
+    }
+
+    private static boolean mustCommitBeforeStep(Group group) {
+        return isStepping(group) && group.hasUncommittedRuns();
+    }
+
+    private static boolean isStepping(Group group) {
+        return group.executedOffset < group.stepEndOffset && group.executedOffset >= group.stepStartOffset;
+    }
+
+    private static boolean isAddressedTo(Group group, Event event) {
+        return event.kind() == Handler.TIMER
+                ? group.findTimer(event.name(), event.sequence()) != null
+                : group.definition.code().hasHandler(event.kind());
+    }
+
+    private WorkBatch.Task addMessageTask(Group group, long endOffset) {
+        long offset = group.executedOffset;
+        boolean precedesStepEnd = offset < group.stepEndOffset;
+        long limit = Math.min(endOffset - offset, LanePolicy.getRunLimit(group));
+        if (precedesStepEnd) {
+            limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
+        }
+        if (copiedMailbox != group.mailbox || copiedFirstOffset != offset) {
+            copyMessages(group.mailbox, offset, (int) limit);
+        }
+        int runCount = (int) Math.min(limit, copiedCount);
+        boolean mustCommit = precedesStepEnd
+                || lane.index != LanePolicy.SHARED_LANE
+                || group.proposedOffset < group.commitTargetOffset
+                || offset + runCount - group.proposedOffset >= commitEventCount
+                || hasLargeUncommittedRange(group, offset + runCount);
+        WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, mustCommit);
+        task.recordPosition = copiedPosition;
+        return task;
+    }
+
+    /** Estimates the size of the range from the mean size of the retained events. */
+    private boolean hasLargeUncommittedRange(Group group, long endOffset) {
+        Inbox inbox = group.mailbox.inbox;
+        return inbox.getByteCount() >= commitBytes
+                && inbox.getByteCount() * (endOffset - group.proposedOffset)
+                        >= commitBytes * (inbox.getNextOffset() - inbox.getFirstOffset());
+    }
+
+    private void copyMessages(Mailbox mailbox, long firstOffset, int maxCount) {
+        ByteWriter records = lane.batch.records;
+        copiedMailbox = mailbox;
+        copiedFirstOffset = firstOffset;
+        copiedPosition = records.getSize();
+        for (copiedCount = 0;
+                copiedCount < maxCount && records.getSize() - copiedPosition < MAX_TASK_BYTES;
+                copiedCount++) {
+            long reference = mailbox.inbox.getReference(firstOffset + copiedCount);
+            if (!store.isMessage(reference)) {
+                break;
+            }
+            store.copyRecord(reference, records);
+        }
+    }
+
+    private WorkBatch.Task addLifecycleTask(Group group) {
+        Handler handler = group.getStopHandler();
+        if (handler == Handler.REPLACE) {
+            lane.load(group, group.getReplacements().getFirst().definition());
+        }
+        return addEventTask(group, new Event(handler, loop.getWallClockMs(), 0, ""));
+    }
+
+    private WorkBatch.Task addEventTask(Group group, Event event) {
+        WorkBatch.Task task = addTask(group, event.kind(), 1, true);
+        task.nowMs = event.acceptedAtMs();
+        task.timerName = event.name();
+        return task;
+    }
+
+    private WorkBatch.Task addTask(Group group, Handler handler, int runCount, boolean mustCommit) {
+        if (group.slot == Group.NONE) {
+            lane.load(group, group.definition);
+        }
+        WorkBatch.Task task = lane.batch.addTask();
+        task.slot = group.slot;
+        task.handler = handler;
+        task.runCount = runCount;
+        task.recordPosition = 0;
+        task.firstOffset = group.executedOffset;
+        task.mustCommit = mustCommit;
+        return task;
+    }
+}

@@ -1,0 +1,97 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.DataResponse.RunRefusal;
+import io.postrider.protocol.rpc.MessageRun;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts each message that has its channel's next sequence number. This decision keeps promises P1 and P2. */
+final class AppendApplier {
+    private static final DataResponse.Appended ALL_ACCEPTED = new DataResponse.Appended(List.of());
+
+    private final ShardState state;
+
+    AppendApplier(ShardState state) {
+        this.state = state;
+    }
+
+    /** Applies runs whose layout the leader has validated. */
+    DataResponse.Appended apply(Slice runs) {
+        byte[] array = runs.array();
+        int end = runs.offset() + runs.length();
+        List<RunRefusal> refusals = null;
+        for (int position = runs.offset(), runIndex = 0;
+                position < end;
+                position = MessageRun.findEnd(array, position), runIndex++) {
+            RunRefusal refusal = applyRun(array, position, runIndex);
+            if (refusal != null) {
+                refusals = refusals == null ? new ArrayList<>() : refusals;
+                refusals.add(refusal);
+            }
+        }
+        return refusals == null ? ALL_ACCEPTED : new DataResponse.Appended(refusals);
+    }
+
+    private @Nullable RunRefusal applyRun(byte[] array, int position, int runIndex) {
+        long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+        Mailbox mailbox = state.findForUpdate(mailboxId);
+        if (mailbox == null) {
+            return state.reservations.containsKey(mailboxId)
+                    ? new RunRefusal(runIndex, Reason.NOT_ARRIVED, 0, null)
+                    : new RunRefusal(runIndex, Reason.NOT_HERE, 0, state.findHint(mailboxId));
+        }
+        Channel channel = mailbox.findChannel(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
+        if (channel == null) {
+            return new RunRefusal(runIndex, Reason.UNKNOWN_CHANNEL, 0, null);
+        }
+        long previousSequence = channel.lastSequence;
+        Reason reason = acceptMessages(mailbox, channel, array, position);
+        if (channel.lastSequence != previousSequence) {
+            mailbox.recordChannelChange(channel.id);
+            state.listener.onMessagesAccepted(mailbox, (int) (channel.lastSequence - previousSequence));
+        }
+        return reason == null ? null : new RunRefusal(runIndex, reason, channel.lastSequence, null);
+    }
+
+    private @Nullable Reason acceptMessages(Mailbox mailbox, Channel channel, byte[] array, int runPosition) {
+        long sequence = LittleEndian.getLong(array, runPosition + MessageRun.FIRST_SEQUENCE);
+        if (sequence > channel.lastSequence + 1) {
+            return Reason.SEQUENCE_GAP;
+        }
+        int position = runPosition + MessageRun.HEADER_BYTES;
+        for (int remaining = LittleEndian.getInt(array, runPosition + MessageRun.MESSAGE_COUNT);
+                remaining > 0;
+                remaining--, sequence++) {
+            int length = LittleEndian.getInt(array, position);
+            position += Integer.BYTES;
+            if (sequence > channel.lastSequence) {
+                if (mailbox.deleting) {
+                    return Reason.DELETING;
+                }
+                if (isBacklogFull(mailbox, channel)) {
+                    return Reason.BACKLOG_FULL;
+                }
+                mailbox.inbox.addMessage(state.timeMs, sequence, channel.sender.encodedName(), array, position, length);
+                channel.lastSequence = sequence;
+            }
+            position += length;
+        }
+        return null;
+    }
+
+    /** Outboxes may use twice the limit, so that outside senders stop first and a cycle of mailboxes can drain. */
+    private boolean isBacklogFull(Mailbox mailbox, Channel channel) {
+        long byteCount = mailbox.inbox.getByteCount();
+        long limit = state.limits.maxBacklogBytes();
+        return byteCount >= limit
+                && (channel.sender.identity().kind() != SenderIdentity.Kind.OUTBOX || byteCount / 2 >= limit);
+    }
+}

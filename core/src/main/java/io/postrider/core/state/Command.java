@@ -1,0 +1,97 @@
+package io.postrider.core.state;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Failure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a data shard. A log entry holds a sequence of commands. */
+public sealed interface Command {
+    /** A command about a handler run. */
+    sealed interface RunCommand extends Command {
+        RunId run();
+    }
+
+    /** A step of a move. */
+    sealed interface MoveCommand extends Command {}
+
+    /** The progress of an outbox. It applies only in the epoch in which it was observed. */
+    sealed interface OutboxCommand extends Command {
+        long mailboxId();
+
+        long epoch();
+    }
+
+    /** The first command of each leader. It carries the limits so that all replicas apply the same ones. */
+    record TakeOwnership(NodeInfo node, Limits limits) implements Command {}
+
+    record AppendRuns(Slice runs) implements Command {}
+
+    record InstallMailboxes(DataRequest.Install request) implements Command {}
+
+    record ApplyOperation(DataRequest.OperationGroup group) implements Command {}
+
+    /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. */
+    record Sweep(int bucket) implements Command {}
+
+    record ExpireTimer(long mailboxId, int groupId, String name, long generation) implements Command {}
+
+    /** The directory no longer lists the deleted mailbox. */
+    record ForgetDeletion(long mailboxId) implements Command {}
+
+    record ForgetClosure(ChannelClosure closure) implements Command {}
+
+    /** The committed state from which handlers ran. */
+    record RunId(long mailboxId, long epoch, int groupId, long version) {}
+
+    /**
+     * Consumes the events below {@code nextOffset}, changes the briefcase and releases the effects, all or nothing.
+     *
+     * @param handler the handler of the last run
+     */
+    record Commit(
+            RunId run,
+            Handler handler,
+            long nextOffset,
+            @Nullable BriefcaseChange briefcase,
+            List<Effect> effects) implements RunCommand {}
+
+    /** Counts a failed attempt at the group's cursor. */
+    record FailRun(RunId run, String message, String stack) implements RunCommand {}
+
+    record ReserveMailbox(long mailboxId, long moveId, String name, int sourceShardId) implements MoveCommand {}
+
+    record ApplyChunk(DataRequest.CopyChunk chunk) implements MoveCommand {}
+
+    record CancelReservation(long mailboxId, long reservationId) implements MoveCommand {}
+
+    record AbortMove(long mailboxId, long moveId, Failure failure) implements MoveCommand {}
+
+    record Depart(long mailboxId, long moveId, long reservationId) implements MoveCommand {}
+
+    record Release(Departure.Key key) implements MoveCommand {}
+
+    record BindRoute(long mailboxId, long epoch, String destination, long routeId, long destinationId, int channelId)
+            implements OutboxCommand {}
+
+    record ConfirmSends(long mailboxId, long epoch, String destination, long routeId, long sequence)
+            implements OutboxCommand {}
+
+    /** Turns the sends up to {@code sequence} into dead letters. Later ones use a new channel. */
+    record FailSends(long mailboxId, long epoch, String destination, long routeId, long sequence, Failure failure)
+            implements OutboxCommand {}
+
+    record BindControl(long mailboxId, long epoch, long sequence, long targetId) implements OutboxCommand {}
+
+    record CompleteControl(
+            long mailboxId,
+            long epoch,
+            long sequence,
+            @Nullable Failure failure) implements OutboxCommand {}
+}

@@ -1,0 +1,128 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Response;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies commands to a shard. No command fails: one whose precondition no longer holds changes nothing. */
+public final class CommandApplier {
+    private final ShardState state;
+    private final AppendApplier appends;
+    private final GroupLifecycle groups;
+    private final CommitApplier commits;
+    private final OutboxApplier outboxes;
+    private final MoveApplier moves;
+    private final OperationApplier operations;
+
+    public CommandApplier(ShardState state) {
+        this.state = state;
+        appends = new AppendApplier(state);
+        groups = new GroupLifecycle(state);
+        commits = new CommitApplier(state, groups);
+        outboxes = new OutboxApplier(state);
+        moves = new MoveApplier(state);
+        operations = new OperationApplier(state, groups, moves);
+    }
+
+    /**
+     * Applies the commands of an entry that the log holds under {@code logTerm}.
+     *
+     * @param callbacks for each command, null or the receiver of its response; empty on a follower
+     */
+    public void applyEntry(LogEntry entry, long logTerm, List<@Nullable Consumer<Response>> callbacks) {
+        state.timeMs = entry.timeMs();
+        for (int index = 0; index < entry.commands().size(); index++) {
+            Command command = entry.commands().get(index);
+            if (command instanceof Command.RunCommand run) {
+                // Versions restart from the committed one in each term, so runs of two terms must not mix.
+                if (entry.term() == logTerm) {
+                    commits.apply(run);
+                }
+                continue;
+            }
+            Response response = applyCommand(command);
+            Consumer<Response> callback = callbacks.isEmpty() ? null : callbacks.get(index);
+            if (callback != null) {
+                callback.accept(response);
+            }
+        }
+    }
+
+    private Response applyCommand(Command command) {
+        switch (command) {
+            case Command.AppendRuns append -> {
+                return appends.apply(append.runs());
+            }
+            case Command.ApplyOperation operation -> {
+                return operations.apply(operation.group());
+            }
+            case Command.MoveCommand move -> {
+                return moves.apply(move);
+            }
+            case Command.OutboxCommand outbox -> outboxes.apply(outbox);
+            case Command.ExpireTimer timer -> expireTimer(timer);
+            case Command.InstallMailboxes install -> installMailboxes(install.request());
+            case Command.TakeOwnership ownership -> takeOwnership(ownership);
+            case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket());
+            case Command.ForgetDeletion forget -> state.deletions.remove(forget.mailboxId());
+            case Command.ForgetClosure forget -> state.closures.remove(forget.closure());
+            case Command.RunCommand _ -> throw new IllegalArgumentException("run commands need the term check");
+        }
+        return Response.DONE;
+    }
+
+    private void takeOwnership(Command.TakeOwnership command) {
+        boolean isFailover =
+                state.owner != null && state.owner.id() != command.node().id();
+        state.owner = command.node();
+        state.limits = command.limits();
+        if (!isFailover) {
+            return;
+        }
+        for (Mailbox mailbox : state.getMailboxes()) {
+            if (mailbox.hasHandler(Handler.FAILOVER)) {
+                Objects.requireNonNull(state.findForUpdate(mailbox.id))
+                        .inbox
+                        .addEvent(new Event(Handler.FAILOVER, state.timeMs, 0, ""));
+                state.listener.onMailboxChanged(mailbox);
+            }
+        }
+    }
+
+    private void installMailboxes(DataRequest.Install request) {
+        long previousId = state.lastInstalledIds[request.directoryShardId()];
+        long highestId = previousId;
+        for (DataRequest.Installation installation : request.installations()) {
+            for (DataRequest.NamedId item : installation.mailboxes()) {
+                if (item.mailboxId() > previousId) {
+                    highestId = Math.max(highestId, item.mailboxId());
+                    Mailbox mailbox = new Mailbox(item.mailboxId(), item.name(), state.store);
+                    mailbox.controller = installation.controller();
+                    state.addMailbox(mailbox);
+                    groups.attach(mailbox, installation.groups());
+                    state.finishUpdate(mailbox);
+                }
+            }
+        }
+        state.lastInstalledIds[request.directoryShardId()] = highestId;
+    }
+
+    private void expireTimer(Command.ExpireTimer command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        Group group = mailbox == null ? null : mailbox.findGroup(command.groupId());
+        Timer timer = group == null ? null : group.findTimer(command.name(), command.generation());
+        if (group != null && timer != null && !timer.queued()) {
+            group.putTimer(new Timer(timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true));
+            group.mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, timer.generation(), timer.name()));
+            state.finishUpdate(group.mailbox);
+        }
+    }
+}

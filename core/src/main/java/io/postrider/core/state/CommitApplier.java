@@ -1,0 +1,99 @@
+package io.postrider.core.state;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.HandlerError;
+
+/** Applies the outcomes of handler runs. The epoch and version checks keep promise P3. */
+final class CommitApplier {
+    private static final int MAX_ATTEMPTS = 3;
+    private static final long SHARD_LOG_BYTES = 32L << 20;
+    private static final long MAX_TIMER_DELAY_MS = 1L << 52;
+
+    private final ShardState state;
+    private final GroupLifecycle groups;
+
+    CommitApplier(ShardState state, GroupLifecycle groups) {
+        this.state = state;
+        this.groups = groups;
+    }
+
+    void apply(Command.RunCommand command) {
+        Command.RunId run = command.run();
+        Mailbox mailbox = state.findForUpdate(run.mailboxId());
+        Group group = mailbox == null || mailbox.epoch != run.epoch() ? null : mailbox.findGroup(run.groupId());
+        if (group == null || group.version != run.version()) {
+            return;
+        }
+        group.version++;
+        switch (command) {
+            case Command.Commit commit -> applyCommit(group, commit);
+            case Command.FailRun failure ->
+                applyFailure(group, new HandlerError(group.cursor, failure.message(), failure.stack()));
+        }
+        state.finishUpdate(group.mailbox);
+    }
+
+    private void applyCommit(Group group, Command.Commit commit) {
+        // A lifecycle handler runs before the event at the cursor.
+        long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
+        group.cursor = commit.nextOffset();
+        group.failureCount = 0;
+        BriefcaseChange briefcase = commit.briefcase();
+        if (briefcase != null) {
+            group.changeBriefcase(briefcase);
+        }
+        if (commit.handler() != Handler.DETACH) {
+            groups.completeStep(group, commit.handler());
+        }
+        for (int index = 0; index < commit.effects().size(); index++) {
+            applyEffect(group, causeOffset, commit.effects().get(index));
+        }
+        if (commit.handler() == Handler.DETACH) {
+            groups.completeStep(group, Handler.DETACH);
+        }
+    }
+
+    private void applyEffect(Group group, long causeOffset, Effect effect) {
+        Mailbox mailbox = group.mailbox;
+        switch (effect) {
+            case Effect.SetTimer timer -> {
+                long delayMs = Math.clamp(timer.delayMs(), 0, MAX_TIMER_DELAY_MS);
+                groups.setTimer(group, timer.name(), state.timeMs + delayMs, timer.repeat() ? Math.max(1, delayMs) : 0);
+            }
+            case Effect.CancelTimer timer -> group.removeTimer(timer.name());
+            case Effect.Log log ->
+                mailbox.getOrCreateDiagnostics()
+                        .addLogLine(
+                                state.timeMs,
+                                group.getName(),
+                                log.text(),
+                                SHARD_LOG_BYTES / state.getMailboxes().size());
+            default -> {
+                Route route = mailbox.getOrCreateOutbox().add(causeOffset, group.getName(), effect);
+                if (route != null) {
+                    state.listener.onSendQueued(mailbox, route);
+                }
+            }
+        }
+    }
+
+    private void applyFailure(Group group, HandlerError error) {
+        if (++group.failureCount < MAX_ATTEMPTS) {
+            return;
+        }
+        Handler handler = GroupLifecycle.getDueHandler(group);
+        boolean isSkippable = handler != Handler.ATTACH && handler != Handler.REPLACE;
+        if (isSkippable && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER) {
+            groups.skipStep(group, error);
+
+        } else if (!groups.advanceReplacements(group)) {
+            groups.suspend(group, error);
+        }
+    }
+}

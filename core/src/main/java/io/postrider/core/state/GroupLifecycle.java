@@ -1,0 +1,226 @@
+package io.postrider.core.state;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.ImmutableLists;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.HandlerError;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The transitions of a group other than handling an event: attach, replace, suspend, resume, skip and detach. */
+final class GroupLifecycle {
+    // Larger than any chain of unapplied commits, so that none of them matches the new version.
+    private static final long RESET_VERSION_STEP = 1L << 24;
+
+    private final ShardState state;
+
+    GroupLifecycle(ShardState state) {
+        this.state = state;
+    }
+
+    /** Returns the handler that the group must run next. The group must have work. */
+    static Handler getDueHandler(Group group) {
+        return group.getStopOffset() <= group.cursor
+                ? group.getStopHandler()
+                : group.mailbox.inbox.readEvent(group.cursor).kind();
+    }
+
+    OperationResult attach(Mailbox mailbox, List<GroupSpec> specs) {
+        List<GroupDefinition> additions = new ArrayList<>();
+        for (GroupSpec spec : specs) {
+            GroupDefinition definition = state.interner.define(spec, null, state.limits);
+            Group existing = mailbox.findGroup(spec.name());
+            if (existing == null) {
+                additions.add(definition);
+            } else if (existing.isDetaching()) {
+                return Failures.describeSuspension(existing);
+            } else if (!existing.getLatestDefinition().hasSameContent(definition)) {
+                return new Failure(
+                        ErrorCode.GROUP_CONFLICT,
+                        "group '" + spec.name() + "' is attached to '" + mailbox.name
+                                + "' with other code, params or options; use replaceGroup");
+            }
+        }
+        long startOffset = mailbox.getStartOffset();
+        for (GroupDefinition definition : additions) {
+            Group group = new Group(mailbox, ++mailbox.lastGroupId, definition, startOffset);
+            mailbox.addGroup(group);
+            state.listener.onGroupReset(group);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    OperationResult replace(Group group, GroupSpec spec) {
+        GroupDefinition latest = group.getLatestDefinition();
+        GroupDefinition definition = state.interner.define(spec, latest, state.limits);
+        // Replacing with the same definition must not migrate again, so that a script can be run twice.
+        if (!latest.hasSameContent(definition)) {
+            long offset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
+            group.setReplacements(
+                    ImmutableLists.append(group.getReplacements(), new Group.Replacement(offset, definition)));
+        }
+        if (group.error != null && !advanceReplacements(group)) {
+            restart(group);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    /** Lets pending replacements take over at the cursor, where the group fails. Returns false if there is none. */
+    boolean advanceReplacements(Group group) {
+        List<Group.Replacement> pending = group.getReplacements();
+        Handler failedHandler = getDueHandler(group);
+        if (failedHandler == Handler.REPLACE) {
+            pending = pending.subList(1, pending.size());
+        }
+        if (pending.isEmpty()) {
+            return false;
+        }
+        if (failedHandler == Handler.ATTACH) {
+            group.definition = pending.getLast().definition();
+            pending = List.of();
+        }
+        group.setReplacements(pending.stream()
+                .map(replacement -> new Group.Replacement(group.cursor, replacement.definition()))
+                .toList());
+        restart(group);
+        return true;
+    }
+
+    OperationResult resume(Group group, boolean skip) {
+        HandlerError error = group.error;
+        if (error != null && skip && getDueHandler(group) != Handler.ATTACH) {
+            skipStep(group, error);
+        } else if (error != null) {
+            restart(group);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    /** Returns null if the result follows when the group has handled its backlog. */
+    @Nullable
+    OperationResult detach(Group group, Operation.DetachGroup operation, RequestId requestId) {
+        if (group.error != null && !operation.force()) {
+            return Failures.describeSuspension(group);
+        }
+        beginDetach(group);
+        if (operation.force()) {
+            return remove(group);
+        }
+        if (!operation.awaitResult()) {
+            return OperationResult.COMPLETED;
+        }
+        group.detachRequests = ImmutableLists.append(group.detachRequests, requestId);
+        return null;
+    }
+
+    void beginDetach(Group group) {
+        if (!group.isDetaching()) {
+            group.setDetachOffset(group.mailbox.inbox.getNextOffset());
+            group.mailbox.retainedOffset = group.getDetachOffset();
+        }
+    }
+
+    void suspend(Group group, HandlerError error) {
+        restart(group);
+        group.error = error;
+        if (!group.detachRequests.isEmpty()) {
+            completeDetachRequests(group, Failures.describeSuspension(group));
+            if (!group.mailbox.deleting && getDueHandler(group) != Handler.DETACH) {
+                group.setDetachOffset(Group.NEVER);
+            }
+        }
+    }
+
+    /** Keeps the failing step as a dead letter and continues after it. */
+    void skipStep(Group group, HandlerError error) {
+        Handler handler = getDueHandler(group);
+        Inbox inbox = group.mailbox.inbox;
+        String subject = switch (handler) {
+            case ATTACH -> "onAttach";
+            case MESSAGE -> "onMessage";
+            case TIMER -> "onTimer " + inbox.readEvent(group.cursor).name();
+            case ARRIVAL -> "onArrival";
+            case FAILOVER -> "onFailover";
+            case REPLACE -> "migrateBriefcase";
+            case DETACH -> "onDetach";
+        };
+        group.mailbox
+                .getOrCreateDiagnostics()
+                .addDeadLetter(
+                        group.getName(),
+                        subject,
+                        handler == Handler.MESSAGE ? inbox.readRecord(group.cursor) : null,
+                        error);
+        if (group.cursor < group.getStopOffset()) {
+            group.cursor++;
+        }
+        restart(group);
+        completeStep(group, handler);
+    }
+
+    /** Finishes a step that was committed or skipped. The cursor is already past its event, if it has one. */
+    void completeStep(Group group, Handler handler) {
+        switch (handler) {
+            case TIMER -> completeExpiration(group, group.mailbox.inbox.readEvent(group.cursor - 1));
+            case REPLACE -> {
+                List<Group.Replacement> replacements = group.getReplacements();
+                group.definition = replacements.getFirst().definition();
+                group.setReplacements(replacements.subList(1, replacements.size()));
+            }
+            case DETACH -> remove(group);
+            default -> {}
+        }
+    }
+
+    void setTimer(Group group, String name, long dueMs, long repeatMs) {
+        Timer timer = new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false);
+        group.putTimer(timer);
+        state.listener.onTimerSet(group, timer);
+    }
+
+    private void completeExpiration(Group group, Event expiration) {
+        Timer timer = Objects.requireNonNull(group.findTimer(expiration.name(), expiration.sequence()));
+        if (timer.repeatMs() == 0) {
+            group.removeTimer(timer.name());
+        } else {
+            // The timer keeps its phase, and periods that passed meanwhile do not expire separately.
+            long phaseMs = Math.max(0, state.timeMs - timer.dueMs()) % timer.repeatMs();
+            setTimer(group, timer.name(), state.timeMs - phaseMs + timer.repeatMs(), timer.repeatMs());
+        }
+    }
+
+    private OperationResult remove(Group group) {
+        OperationResult result = new OperationResult.Detached(
+                group.briefcase == null ? null : group.briefcase.read(),
+                group.mailbox.inbox.countMessages(group.cursor, group.getDetachOffset()));
+        completeDetachRequests(group, result);
+        group.mailbox.removeGroup(group);
+        state.listener.onGroupRemoved(group);
+        return result;
+    }
+
+    private static void completeDetachRequests(Group group, OperationResult result) {
+        group.detachRequests.forEach(requestId -> group.mailbox.requests.put(requestId, result));
+        group.detachRequests = List.of();
+    }
+
+    private void restart(Group group) {
+        group.error = null;
+        group.failureCount = 0;
+        group.version += RESET_VERSION_STEP;
+        state.listener.onGroupReset(group);
+    }
+}

@@ -1,0 +1,14 @@
+package io.postrider.core.state;
+
+import io.postrider.protocol.codec.Codec;
+import java.util.List;
+
+/**
+ * The content of a data shard's log entry.
+ *
+ * @param term the term of the leader that decided the commands and ran the handlers
+ * @param timeMs the leader's wall clock, which is the only time that the replicated state sees
+ */
+public record LogEntry(long term, long timeMs, List<Command> commands) {
+    public static final Codec<LogEntry> CODEC = Codec.of(LogEntry.class);
+}

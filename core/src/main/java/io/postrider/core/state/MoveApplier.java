@@ -1,0 +1,164 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.ImmutableLists;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxAssembler;
+import io.postrider.core.mailbox.MailboxPart;
+import io.postrider.core.mailbox.PendingMove;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Response;
+import java.util.Objects;
+
+/**
+ * The replicated steps of a move, on the source and on the destination.
+ *
+ * <p>Invariant (P4): a mailbox is either served by one shard, or frozen in one departure whose reservation exists.
+ * {@code Depart} and {@code AbortMove} both need the served mailbox and its current move id, so only the first of them
+ * applies. The last chunk consumes the reservation, so a mailbox arrives once.
+ */
+final class MoveApplier {
+    private final ShardState state;
+
+    MoveApplier(ShardState state) {
+        this.state = state;
+    }
+
+    Response apply(Command.MoveCommand command) {
+        switch (command) {
+            case Command.ReserveMailbox reserve -> {
+                return reserve(reserve);
+            }
+            case Command.ApplyChunk chunk -> {
+                return new DataResponse.Copied(applyChunk(chunk.chunk()));
+            }
+            case Command.CancelReservation cancel -> {
+                Reservation reservation = state.reservations.get(cancel.mailboxId());
+                if (reservation != null && reservation.header().id() == cancel.reservationId()) {
+                    discardReservation(reservation);
+                }
+            }
+            case Command.AbortMove abort -> abort(abort);
+            case Command.Depart depart -> depart(depart);
+            case Command.Release release -> {
+                Departure departure = state.departures.remove(release.key());
+                if (departure != null) {
+                    departure.mailbox().inbox.clear();
+                }
+            }
+        }
+        return Response.DONE;
+    }
+
+    void completeSatisfiedMoves(Mailbox mailbox) {
+        while (!mailbox.moves.isEmpty() && mailbox.moves.getFirst().isSatisfiedBy(state.shardId)) {
+            completeFirstMove(
+                    mailbox,
+                    new OperationResult.Located(state.getLocation(mailbox), Objects.requireNonNull(state.owner)));
+        }
+    }
+
+    private static void completeFirstMove(Mailbox mailbox, OperationResult result) {
+        PendingMove move = mailbox.moves.getFirst();
+        mailbox.requests.put(move.requestId(), result);
+        mailbox.moves = ImmutableLists.remove(mailbox.moves, move);
+        mailbox.moveId++;
+    }
+
+    private void abort(Command.AbortMove command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && mailbox.isMoving(command.moveId())) {
+            completeFirstMove(mailbox, command.failure());
+            completeSatisfiedMoves(mailbox);
+            state.finishUpdate(mailbox);
+        }
+    }
+
+    private void depart(Command.Depart command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && mailbox.isMoving(command.moveId())) {
+            state.addDeparture(new Departure(mailbox, command.reservationId()));
+            state.removeMailbox(mailbox);
+        }
+    }
+
+    private Response reserve(Command.ReserveMailbox command) {
+        Reservation existing = state.reservations.get(command.mailboxId());
+        if (state.findMailbox(command.mailboxId()) != null
+                || (existing != null && existing.header().moveId() > command.moveId())) {
+            return new Failure(
+                    ErrorCode.MOVE_ABORTED, "move " + command.moveId() + " of '" + command.name() + "' has ended");
+        }
+        if (existing != null && existing.header().moveId() == command.moveId()) {
+            return new DataResponse.Reserved(existing.header().id());
+        }
+        if (existing != null) {
+            // A source sends a higher move id only after its log has ended the earlier move.
+            discardReservation(existing);
+        }
+        Reservation.Header header =
+                new Reservation.Header(++state.lastReservationId, command.moveId(), command.sourceShardId(), 0, 0);
+        state.reservations.put(
+                command.mailboxId(),
+                new Reservation(header, new Mailbox(command.mailboxId(), command.name(), state.store)));
+        return new DataResponse.Reserved(header.id());
+    }
+
+    private void discardReservation(Reservation reservation) {
+        state.reservations.remove(reservation.mailbox().id);
+        reservation.mailbox().inbox.clear();
+    }
+
+    /** Returns the index of the next chunk of this chunk's stream, or -1 without the reservation. */
+    private int applyChunk(DataRequest.CopyChunk chunk) {
+        Reservation reservation = state.reservations.get(chunk.mailboxId());
+        if (reservation == null || reservation.header().id() != chunk.reservationId()) {
+            return -1;
+        }
+        Reservation.Header header = reservation.header();
+        int expectedIndex = chunk.streamId() == header.streamId() ? header.nextChunkIndex() : 0;
+        if (chunk.streamId() < header.streamId() || chunk.chunkIndex() != expectedIndex) {
+            return expectedIndex;
+        }
+        Mailbox mailbox = reservation.mailbox();
+        if (chunk.chunkIndex() == 0) {
+            mailbox.inbox.clear();
+            mailbox = new Mailbox(mailbox.id, mailbox.name, state.store);
+        }
+        MailboxAssembler assembler = new MailboxAssembler(state.interner);
+        for (ByteReader reader = new ByteReader(chunk.parts()); reader.hasRemaining(); ) {
+            assembler.applyPart(mailbox, MailboxPart.CODEC.read(reader));
+        }
+        if (chunk.last()) {
+            state.reservations.remove(mailbox.id);
+            completeArrival(mailbox);
+            return -1;
+        }
+        state.reservations.put(
+                mailbox.id,
+                new Reservation(
+                        new Reservation.Header(
+                                header.id(),
+                                header.moveId(),
+                                header.sourceShardId(),
+                                chunk.streamId(),
+                                expectedIndex + 1),
+                        mailbox));
+        return expectedIndex + 1;
+    }
+
+    private void completeArrival(Mailbox mailbox) {
+        mailbox.epoch++;
+        completeSatisfiedMoves(mailbox);
+        if (mailbox.hasHandler(Handler.ARRIVAL)) {
+            mailbox.inbox.addEvent(new Event(Handler.ARRIVAL, state.timeMs, 0, ""));
+        }
+        state.addMailbox(mailbox);
+    }
+}

@@ -1,0 +1,198 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.ImmutableLists;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.PendingMove;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the operations that change a mailbox, each request id at most once. */
+final class OperationApplier {
+    private static final int MAX_PENDING_MOVES = 1024;
+    /** Tells the leader to derive the result from the state, now or later. */
+    private static final OperationResult IN_PROGRESS = new OperationResult.Pending(0, 0);
+
+    private final ShardState state;
+    private final GroupLifecycle groups;
+    private final MoveApplier moves;
+
+    OperationApplier(ShardState state, GroupLifecycle groups, MoveApplier moves) {
+        this.state = state;
+        this.groups = groups;
+        this.moves = moves;
+    }
+
+    DataResponse.Executed apply(DataRequest.OperationGroup group) {
+        List<OperationResult> results = new ArrayList<>(group.items().size());
+        for (DataRequest.Item item : group.items()) {
+            Mailbox mailbox = state.findForUpdate(item.mailboxId());
+            OperationResult result = mailbox == null ? null : applyOnce(mailbox, group.operation(), item.requestId());
+            results.add(result == null ? IN_PROGRESS : result);
+            if (mailbox != null && state.findMailbox(mailbox.id) != null) {
+                state.finishUpdate(mailbox);
+            }
+        }
+        return new DataResponse.Executed(results);
+    }
+
+    private @Nullable OperationResult applyOnce(Mailbox mailbox, Operation operation, RequestId requestId) {
+        if (!(operation instanceof Operation.Deduplicated)) {
+            return applyOperation(mailbox, operation, requestId);
+        }
+        if (mailbox.requests.find(requestId) == null && !mailbox.isBlockedByDetach(operation)) {
+            mailbox.requests.put(requestId, null);
+            OperationResult result = applyOperation(mailbox, operation, requestId);
+            if (result != null) {
+                mailbox.requests.put(requestId, result);
+            }
+        }
+        return mailbox.requests.findResult(requestId);
+    }
+
+    private @Nullable OperationResult applyOperation(Mailbox mailbox, Operation operation, RequestId requestId) {
+        if (mailbox.deleting
+                && (operation instanceof Operation.AttachGroups || operation instanceof Operation.OpenChannel)) {
+            return new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox.name + "' is being deleted");
+        }
+        return switch (operation) {
+            case Operation.OpenChannel open -> openChannel(mailbox, open.sender());
+            case Operation.CloseChannel close -> closeChannel(mailbox, close.channelId());
+            case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups());
+            case Operation.ReplaceGroup replace ->
+                updateGroup(mailbox, replace.group().name(), group -> groups.replace(group, replace.group()));
+            case Operation.ResumeGroup resume ->
+                updateGroup(mailbox, resume.group(), group -> groups.resume(group, resume.skip()));
+            case Operation.DetachGroup detach ->
+                updateGroup(mailbox, detach.group(), group -> groups.detach(group, detach, requestId));
+            case Operation.Move move -> queueMove(mailbox, new PendingMove(requestId, move));
+            case Operation.Delete delete -> deleteMailbox(mailbox, delete);
+            case Operation.SetController controller -> {
+                mailbox.controller = controller.source();
+                yield OperationResult.COMPLETED;
+            }
+            case Operation.OpenSubscription open -> openSubscription(mailbox, open);
+            case Operation.Acknowledge acknowledge -> acknowledge(mailbox, acknowledge);
+            case Operation.DeleteSubscription delete -> deleteSubscription(mailbox, delete.name());
+            case Operation.DeleteDeadLetters _ ->
+                new OperationResult.Counted(mailbox.diagnostics == null ? 0 : mailbox.diagnostics.deleteDeadLetters());
+            case Operation.Read _ -> null;
+        };
+    }
+
+    private static @Nullable OperationResult updateGroup(
+            Mailbox mailbox, String name, Function<Group, @Nullable OperationResult> update) {
+        Group group = mailbox.findGroup(name);
+        return group == null ? Failures.describeMissingGroup(mailbox, name) : update.apply(group);
+    }
+
+    private OperationResult openChannel(Mailbox mailbox, SenderIdentity sender) {
+        Channel channel = mailbox.channels.findBySender(sender);
+        if (channel != null && channel.sender.identity().generation() > sender.generation()) {
+            return new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again");
+        }
+        if (channel == null || channel.sender.identity().generation() < sender.generation()) {
+            // A new channel id fences the earlier generation, whose numbering continues.
+            long lastSequence = channel == null ? 0 : channel.lastSequence;
+            if (channel != null) {
+                mailbox.removeChannel(channel.id);
+            }
+            channel = new Channel(++mailbox.lastChannelId, state.interner.internSender(sender), lastSequence);
+            mailbox.putChannel(channel);
+        }
+        return new OperationResult.ChannelState(channel.id, sender.generation(), channel.lastSequence);
+    }
+
+    private static OperationResult closeChannel(Mailbox mailbox, int channelId) {
+        Channel channel = mailbox.findChannel(channelId);
+        if (channel != null && channel.sender.identity().kind() != SenderIdentity.Kind.NAMED) {
+            mailbox.removeChannel(channelId);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    private @Nullable OperationResult queueMove(Mailbox mailbox, PendingMove move) {
+        if (mailbox.moves.size() >= MAX_PENDING_MOVES) {
+            return new Failure(
+                    ErrorCode.MOVE_ABORTED,
+                    "mailbox '" + mailbox.name + "' already has " + MAX_PENDING_MOVES + " pending moves");
+        }
+        mailbox.moves = ImmutableLists.append(mailbox.moves, move);
+        moves.completeSatisfiedMoves(mailbox);
+        return null;
+    }
+
+    private @Nullable OperationResult deleteMailbox(Mailbox mailbox, Operation.Delete delete) {
+        Group suspended = mailbox.findSuspendedGroup();
+        if (delete.force()) {
+            state.deleteMailbox(mailbox);
+        } else if (suspended != null) {
+            return Failures.describeSuspension(suspended);
+        } else {
+            mailbox.deleting = true;
+            for (Group group : mailbox.groups) {
+                groups.beginDetach(group);
+            }
+        }
+        return delete.awaitResult() ? null : OperationResult.COMPLETED;
+    }
+
+    private static OperationResult openSubscription(Mailbox mailbox, Operation.OpenSubscription open) {
+        Subscription subscription = mailbox.findSubscription(open.name());
+        if (subscription == null) {
+            subscription = new Subscription(
+                    open.name(),
+                    open.temporary() ? mailbox.inbox.getNextOffset() : mailbox.getStartOffset(),
+                    open.temporary(),
+                    0);
+            mailbox.subscriptions = ImmutableLists.append(mailbox.subscriptions, subscription);
+        }
+        return new OperationResult.Messages(subscription.cursor(), Slice.EMPTY);
+    }
+
+    private static OperationResult acknowledge(Mailbox mailbox, Operation.Acknowledge acknowledge) {
+        Subscription subscription = mailbox.findSubscription(acknowledge.name());
+        if (subscription == null) {
+            return Failures.describeMissingSubscription(mailbox, acknowledge.name());
+        }
+        if (acknowledge.offset() >= mailbox.inbox.getNextOffset()) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "offset " + acknowledge.offset() + " is beyond the last offset "
+                            + (mailbox.inbox.getNextOffset() - 1) + " of '" + mailbox.name + "'");
+        }
+        Subscription advanced = new Subscription(
+                subscription.name(),
+                Math.max(subscription.cursor(), acknowledge.offset() + 1),
+                subscription.temporary(),
+                0);
+        mailbox.subscriptions = mailbox.subscriptions.stream()
+                .map(other -> other == subscription ? advanced : other)
+                .toList();
+        return OperationResult.COMPLETED;
+    }
+
+    private static OperationResult deleteSubscription(Mailbox mailbox, String name) {
+        Subscription subscription = mailbox.findSubscription(name);
+        if (subscription != null) {
+            mailbox.subscriptions = ImmutableLists.remove(mailbox.subscriptions, subscription);
+            if (!subscription.temporary()) {
+                mailbox.retainedOffset = mailbox.inbox.getNextOffset();
+            }
+        }
+        return OperationResult.COMPLETED;
+    }
+}

@@ -1,0 +1,42 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.protocol.rpc.DirectoryRequest;
+
+/** Tells the leader what applied commands changed. Listeners must not change the replicated state. */
+public interface ShardListener {
+    ShardListener NONE = new ShardListener() {};
+
+    default void onMessagesAccepted(Mailbox mailbox, int messageCount) {}
+
+    /** The mailbox was created here or arrived. */
+    default void onMailboxAdded(Mailbox mailbox) {}
+
+    /** Follows every change other than accepted messages. */
+    default void onMailboxChanged(Mailbox mailbox) {}
+
+    /** The mailbox departed or was deleted. */
+    default void onMailboxRemoved(Mailbox mailbox) {}
+
+    /** The group is new or was changed by something other than its own commit, so uncommitted runs are void. */
+    default void onGroupReset(Group group) {}
+
+    default void onGroupRemoved(Group group) {}
+
+    default void onTimerSet(Group group, Timer timer) {}
+
+    /** The last entry of the route is new. */
+    default void onSendQueued(Mailbox mailbox, Route route) {}
+
+    /** The route got or lost its channel, or was removed. */
+    default void onRouteReset(Mailbox mailbox, Route route) {}
+
+    default void onDeparted(Departure departure) {}
+
+    default void onDeleted(DirectoryRequest.NamedLocation deletion) {}
+
+    default void onClosureQueued(ChannelClosure closure) {}
+}

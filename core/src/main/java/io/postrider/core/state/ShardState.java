@@ -1,0 +1,146 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Interner;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.Route;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of a data shard. Its collections are ordered, so that equal replicas write equal snapshots. */
+public final class ShardState {
+    private static final int MAX_HINTS = 1 << 14;
+
+    public final int shardId;
+    public final MessageStore store;
+    public final Interner interner = new Interner();
+    public final Map<Long, Reservation> reservations = new LinkedHashMap<>();
+    public final Map<Departure.Key, Departure> departures = new LinkedHashMap<>();
+    /** Deleted mailboxes that the directory may still list. */
+    public final Map<Long, DirectoryRequest.NamedLocation> deletions = new LinkedHashMap<>();
+
+    public final Set<ChannelClosure> closures = new LinkedHashSet<>();
+    public ShardListener listener = ShardListener.NONE;
+
+    final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
+    Limits limits = Limits.DEFAULT;
+
+    @Nullable
+    NodeInfo owner;
+
+    long lastReservationId;
+    /** The time of the entry that is being applied. */
+    long timeMs;
+
+    int snapshotNumber;
+
+    @Nullable
+    SnapshotWriter openSnapshot;
+
+    private final Long2ObjectOpenHashMap<Mailbox> mailboxes = new Long2ObjectOpenHashMap<>();
+    // A cache of recent departures. It affects only how quickly a sender finds a mailbox.
+    private final Long2ObjectLinkedOpenHashMap<MailboxLocation> hints = new Long2ObjectLinkedOpenHashMap<>();
+
+    public ShardState(int shardId, MessageStore store) {
+        this.shardId = shardId;
+        this.store = store;
+    }
+
+    /** Returns the mailboxes that this shard owns and serves. */
+    public Collection<Mailbox> getMailboxes() {
+        return mailboxes.values();
+    }
+
+    public @Nullable Mailbox findMailbox(long mailboxId) {
+        return mailboxes.get(mailboxId);
+    }
+
+    public @Nullable MailboxLocation findHint(long mailboxId) {
+        return hints.get(mailboxId);
+    }
+
+    public MailboxLocation getLocation(Mailbox mailbox) {
+        return new MailboxLocation(mailbox.id, shardId, mailbox.epoch);
+    }
+
+    /** Every command obtains its mailbox here, so that an open snapshot can capture the mailbox before it changes. */
+    @Nullable
+    Mailbox findForUpdate(long mailboxId) {
+        Mailbox mailbox = mailboxes.get(mailboxId);
+        if (openSnapshot != null && mailbox != null) {
+            openSnapshot.captureMailbox(mailbox);
+        }
+        return mailbox;
+    }
+
+    long[] copyMailboxIds() {
+        return mailboxes.keySet().toLongArray();
+    }
+
+    void addMailbox(Mailbox mailbox) {
+        mailbox.snapshotNumber = snapshotNumber;
+        mailboxes.put(mailbox.id, mailbox);
+        hints.remove(mailbox.id);
+        listener.onMailboxAdded(mailbox);
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        mailboxes.remove(mailbox.id);
+        listener.onMailboxRemoved(mailbox);
+    }
+
+    void addDeparture(Departure departure) {
+        departures.put(departure.getKey(), departure);
+        hints.putAndMoveToLast(departure.mailbox().id, departure.getDestination());
+        if (hints.size() > MAX_HINTS + departures.size()) {
+            hints.removeFirst();
+        }
+        listener.onDeparted(departure);
+    }
+
+    /** Ends a command's changes to a mailbox: releases consumed events and completes a deletion that has become due. */
+    void finishUpdate(Mailbox mailbox) {
+        if (mailbox.deleting && mailbox.groups.length == 0 && mailbox.getOutboxBytes() == 0) {
+            deleteMailbox(mailbox);
+        } else {
+            mailbox.releaseConsumedEvents();
+            listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    void deleteMailbox(Mailbox mailbox) {
+        DirectoryRequest.NamedLocation deletion =
+                new DirectoryRequest.NamedLocation(mailbox.name, getLocation(mailbox));
+        deletions.put(mailbox.id, deletion);
+        removeMailbox(mailbox);
+        mailbox.inbox.clear();
+        mailbox.getRoutes().forEach(this::closeChannel);
+        listener.onDeleted(deletion);
+    }
+
+    /** Removes a route that has no entries. */
+    void removeRoute(Mailbox mailbox, Route route) {
+        mailbox.getOrCreateOutbox().routes.remove(route.destination);
+        listener.onRouteReset(mailbox, route);
+        closeChannel(route);
+    }
+
+    private void closeChannel(Route route) {
+        if (route.destinationId != 0) {
+            ChannelClosure closure = new ChannelClosure(route.destination, route.destinationId, route.channelId);
+            closures.add(closure);
+            listener.onClosureQueued(closure);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.MailboxPart;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A data shard's snapshot is a sequence of these items. Parts belong to the preceding {@link Begin}. */
+sealed interface SnapshotItem {
+    Codec<SnapshotItem> CODEC = Codec.of(SnapshotItem.class);
+
+    record Shard(
+            @Nullable NodeInfo owner,
+            Limits limits,
+            long lastReservationId,
+            List<Long> lastInstalledIds,
+            List<DirectoryRequest.NamedLocation> deletions,
+            List<ChannelClosure> closures)
+            implements SnapshotItem {}
+
+    /** Starts a served mailbox, or the copy of a reservation or departure if the respective component is present. */
+    record Begin(
+            long mailboxId,
+            String name,
+            Reservation.@Nullable Header reservation,
+            @Nullable Long departureReservationId)
+            implements SnapshotItem {}
+
+    record Part(MailboxPart part) implements SnapshotItem {}
+}

@@ -1,0 +1,118 @@
+package io.postrider.core.state;
+
+import io.postrider.core.log.StateMachine;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxPart;
+import io.postrider.core.mailbox.MailboxWriter;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a snapshot while commands keep applying.
+ *
+ * <p>A mailbox is captured when the writer reaches it or just before a command changes it, whichever is first. Its
+ * events stay in pinned pages until their chunk is written, so a backlog is never copied to the heap as a whole.
+ */
+public final class SnapshotWriter implements StateMachine.SnapshotSource {
+    private final ShardState state;
+    private final int chunkBytes;
+    private final long[] mailboxIds;
+    private final ArrayDeque<ItemSource> captured = new ArrayDeque<>();
+    private final MailboxWriter mailboxWriter;
+    private int nextMailboxIndex;
+
+    private interface ItemSource {
+        /** Writes at least one item, and returns whether more remain. */
+        boolean writeNext(ByteWriter chunk);
+    }
+
+    public SnapshotWriter(ShardState state, int chunkBytes) {
+        this.state = state;
+        this.chunkBytes = chunkBytes;
+        mailboxWriter = new MailboxWriter(chunkBytes, part -> addItem(new SnapshotItem.Part(part)));
+        mailboxIds = state.copyMailboxIds();
+        Arrays.sort(mailboxIds);
+        state.snapshotNumber++;
+        state.openSnapshot = this;
+        state.store.setPinned(true);
+        addItem(new SnapshotItem.Shard(
+                state.owner,
+                state.limits,
+                state.lastReservationId,
+                Arrays.stream(state.lastInstalledIds).boxed().toList(),
+                List.copyOf(state.deletions.values()),
+                List.copyOf(state.closures)));
+        state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null));
+        state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId()));
+    }
+
+    @Override
+    public @Nullable Slice readChunk() {
+        ByteWriter chunk =
+                new ByteWriter(Math.min(chunkBytes + chunkBytes / 8, 512 * (1 + Math.min(mailboxIds.length, 1024))));
+        while (chunk.getSize() < chunkBytes && (!captured.isEmpty() || nextMailboxIndex < mailboxIds.length)) {
+            if (captured.isEmpty()) {
+                Mailbox mailbox = state.findMailbox(mailboxIds[nextMailboxIndex++]);
+                if (mailbox != null) {
+                    captureMailbox(mailbox);
+                }
+            } else if (!captured.getFirst().writeNext(chunk)) {
+                captured.removeFirst();
+            }
+        }
+        return chunk.getSize() == 0 ? null : chunk.toSlice();
+    }
+
+    @Override
+    public void close() {
+        state.openSnapshot = null;
+        state.store.setPinned(false);
+    }
+
+    void captureMailbox(Mailbox mailbox) {
+        if (mailbox.snapshotNumber != state.snapshotNumber) {
+            mailbox.snapshotNumber = state.snapshotNumber;
+            capture(mailbox, null, null);
+        }
+    }
+
+    private void capture(
+            Mailbox mailbox, Reservation.@Nullable Header reservation, @Nullable Long departureReservationId) {
+        addItem(new SnapshotItem.Begin(mailbox.id, mailbox.name, reservation, departureReservationId));
+        mailboxWriter.writeBulk(mailbox);
+        mailboxWriter.writeRemainder(mailbox);
+        if (mailbox.inbox.getByteCount() > 0) {
+            captured.add(new EventSource(mailbox.inbox.createView()));
+        }
+    }
+
+    private void addItem(SnapshotItem item) {
+        captured.add(chunk -> {
+            SnapshotItem.CODEC.write(chunk, item);
+            return false;
+        });
+    }
+
+    private final class EventSource implements ItemSource {
+        private final Inbox view;
+        private long offset;
+
+        EventSource(Inbox view) {
+            this.view = view;
+            offset = view.getFirstOffset();
+        }
+
+        @Override
+        public boolean writeNext(ByteWriter chunk) {
+            MailboxPart.Events events = view.readEvents(offset, chunkBytes - chunk.getSize());
+            SnapshotItem.CODEC.write(chunk, new SnapshotItem.Part(events));
+            offset = events.nextOffset();
+            return offset < view.getNextOffset();
+        }
+    }
+}

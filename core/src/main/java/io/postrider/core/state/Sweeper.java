@@ -1,0 +1,38 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Reclaims idle state. Idle time is counted in sweeps, so a jump of the wall clock expires no channel or request. */
+public final class Sweeper {
+    /** Each bucket is swept once a minute, so that no single sweep stalls the event loop. */
+    public static final int BUCKET_COUNT = 16;
+
+    private Sweeper() {}
+
+    static void sweep(ShardState state, int bucket) {
+        Arrays.stream(state.copyMailboxIds())
+                .filter(mailboxId -> (mailboxId * 0x9e3779b97f4a7c15L) >>> 60 == bucket)
+                .sorted()
+                .forEach(mailboxId -> sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId))));
+        if (state.store.markSparsePages()) {
+            state.getMailboxes().forEach(mailbox -> mailbox.inbox.compact());
+        }
+        if (bucket == 0) {
+            state.interner.evictUnused();
+        }
+    }
+
+    private static void sweepMailbox(ShardState state, Mailbox mailbox) {
+        int maxIdleMinutes = state.limits.idleChannelMinutes();
+        mailbox.sweep(state.timeMs, maxIdleMinutes);
+        for (Route route : List.copyOf(mailbox.getRoutes())) {
+            if (route.entries.isEmpty() && ++route.idleMinutes > maxIdleMinutes) {
+                state.removeRoute(mailbox, route);
+            }
+        }
+    }
+}
