@@ -16,6 +16,11 @@ public interface ShardService extends StateMachine {
      */
     void onRequest(Request request, Role role, Consumer<Response> responder);
 
+    /** Warms a follower that is about to become the leader, and then runs {@code onReady}. */
+    default void prepareLeadership(Runnable onReady) {
+        onReady.run();
+    }
+
     /** Releases all resources. The replica is not the leader. */
     void close();
 }

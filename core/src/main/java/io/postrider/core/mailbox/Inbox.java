@@ -81,6 +81,17 @@ public final class Inbox {
         return count;
     }
 
+    /** Copies the oldest messages until {@code maxBytes} or the end is reached. */
+    Slice copyMessages(int maxBytes) {
+        ByteWriter records = new ByteWriter();
+        for (long offset = findMessage(firstOffset);
+                offset < nextOffset && records.getSize() < maxBytes;
+                offset = findMessage(offset + 1)) {
+            store.copyRecord(getReference(offset), records);
+        }
+        return records.toSlice();
+    }
+
     public byte[] readRecord(long offset) {
         return copyRecord(getReference(offset));
     }

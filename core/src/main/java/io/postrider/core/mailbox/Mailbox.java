@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Mailbox {
     private static final Group[] NO_GROUPS = new Group[0];
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
+    private static final int MIN_MESSAGES_FOR_WARM_UP = 10_000;
+    private static final int WARM_UP_SAMPLE_BYTES = 16 << 10;
 
     public final long id;
     public final String name;
@@ -179,6 +182,14 @@ public final class Mailbox {
             offset = Math.min(offset, subscriptions.get(index).cursor());
         }
         inbox.releaseBefore(offset);
+    }
+
+    /** Returns messages with which another node can warm the groups' code, if the mailbox is busy enough to need it. */
+    public Slice copyWarmUpSample() {
+        long messageCount = channels.asList().stream()
+                .mapToLong(Channel::getRecentMessageCount)
+                .sum();
+        return messageCount < MIN_MESSAGES_FOR_WARM_UP ? Slice.EMPTY : inbox.copyMessages(WARM_UP_SAMPLE_BYTES);
     }
 
     public Outbox getOrCreateOutbox() {

@@ -56,11 +56,8 @@ final class ArrivalServer {
                 responder.accept(new Failure(
                         ErrorCode.VETOED, "a controller refused the move of '" + request.name() + "': " + reason));
             } else {
-                CodePreparation.prepareGroups(
-                        leadership,
-                        request.groups(),
-                        request.sampleRecords(),
-                        failure -> reserve(request, failure, responder));
+                leadership.prepareGroups(
+                        request.groups(), request.sampleRecords(), failure -> reserve(request, failure, responder));
             }
         });
     }

@@ -1,7 +1,9 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
@@ -16,6 +18,8 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -76,6 +80,22 @@ public final class DataShard implements ShardService {
                     "data shard " + context.shardId() + " does not serve "
                             + request.getClass().getSimpleName()));
         }
+    }
+
+    @Override
+    public void prepareLeadership(Runnable onReady) {
+        state.getMailboxes().stream()
+                .filter(mailbox -> mailbox.groups.length > 0)
+                .max(Comparator.comparingLong(mailbox -> mailbox.inbox.getByteCount()))
+                .ifPresentOrElse(
+                        busiest -> CodePreparation.prepareGroups(
+                                context.engine(),
+                                Arrays.stream(busiest.groups)
+                                        .map(Group::getLatestDefinition)
+                                        .toList(),
+                                busiest.copyWarmUpSample(),
+                                _ -> onReady.run()),
+                        onReady);
     }
 
     @Override

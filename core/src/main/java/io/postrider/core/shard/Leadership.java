@@ -1,12 +1,17 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.handler.CodePreparation;
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -123,6 +128,17 @@ final class Leadership {
                         requestId,
                         operation,
                         (answeringId, result) -> complete.accept(() -> callback.onResult(answeringId, result))));
+    }
+
+    void prepareGroups(List<GroupSpec> groups, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
+        List<GroupDefinition> definitions = groups.stream()
+                .map(group -> state.interner.define(group, null, context.getLimits()))
+                .toList();
+        CodePreparation.prepareGroups(context.engine(), definitions, sampleRecords, failure -> {
+            if (!ended) {
+                callback.accept(failure);
+            }
+        });
     }
 
     /** Starts asynchronous work, which passes its continuation to the given consumer when it completes. */

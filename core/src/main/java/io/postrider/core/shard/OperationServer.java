@@ -80,7 +80,7 @@ final class OperationServer {
     }
 
     private void startChange(Operation operation, List<Item> items, Runnable onDone) {
-        CodePreparation.prepareGroups(leadership, OperationValidator.getGroups(operation), Slice.EMPTY, failure -> {
+        leadership.prepareGroups(OperationValidator.getGroups(operation), Slice.EMPTY, failure -> {
             if (failure == null) {
                 checkControllers(operation, items, onDone);
             } else {

@@ -1,13 +1,9 @@
 package io.postrider.core.shard;
 
-import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
-import io.postrider.protocol.codec.ByteWriter;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.DataRequest;
@@ -33,8 +29,6 @@ final class OutgoingMove {
     private static final long MAX_HANDLER_WAIT_MS = 2000;
     private static final int ROUNDS_BEFORE_THROTTLING = 6;
     private static final int MAX_ROUNDS = 10;
-    private static final int MIN_MESSAGES_FOR_WARM_UP = 10_000;
-    private static final int SAMPLE_BYTES = 16 << 10;
 
     final Mailbox mailbox;
     final long moveId;
@@ -100,7 +94,7 @@ final class OutgoingMove {
                         leadership.context.node(),
                         groups,
                         mailbox.controller,
-                        copyWarmUpSample()),
+                        mailbox.copyWarmUpSample()),
                 this::onReserved);
         stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
     }
@@ -139,24 +133,6 @@ final class OutgoingMove {
         if (transfer != null) {
             transfer.cancel();
         }
-    }
-
-    /** Returns recent messages with which the destination can warm the code, if the mailbox is busy enough to need it. */
-    private Slice copyWarmUpSample() {
-        if (mailbox.channels.asList().stream()
-                        .mapToLong(Channel::getRecentMessageCount)
-                        .sum()
-                < MIN_MESSAGES_FOR_WARM_UP) {
-            return Slice.EMPTY;
-        }
-        Inbox inbox = mailbox.inbox;
-        ByteWriter sample = new ByteWriter();
-        for (long offset = inbox.findMessage(inbox.getFirstOffset());
-                offset < inbox.getNextOffset() && sample.getSize() < SAMPLE_BYTES;
-                offset = inbox.findMessage(offset + 1)) {
-            leadership.state.store.copyRecord(inbox.getReference(offset), sample);
-        }
-        return sample.toSlice();
     }
 
     private void onReserved(Response response) {
