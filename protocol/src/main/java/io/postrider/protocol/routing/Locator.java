@@ -1,6 +1,7 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -33,7 +34,9 @@ public final class Locator {
 
     /** Creates a mailbox on {@code shardId} unless its name exists. Reports null on success. */
     public PendingItem createMailbox(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {
-        return creations.addItem(ShardIds.getDirectoryShard(spec.name()), new Creation(spec, shardId, callback));
+        Creation creation = new Creation(spec, shardId, callback);
+        creation.startAttempt();
+        return creation;
     }
 
     /** Ends a creation whose target cannot be resolved. Repeating a create succeeds whatever its target. */
@@ -81,7 +84,41 @@ public final class Locator {
 
     private record Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {}
 
-    private record Creation(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {}
+    private final class Creation implements PendingItem {
+        private final MailboxSpec spec;
+        private final int shardId;
+        private final Consumer<@Nullable Failure> callback;
+        private Cancellable step = Cancellable.NONE;
+        private int retryCount;
+
+        Creation(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {
+            this.spec = spec;
+            this.shardId = shardId;
+            this.callback = callback;
+        }
+
+        void startAttempt() {
+            step = creations.addItem(ShardIds.getDirectoryShard(spec.name()), this);
+        }
+
+        void finishAttempt(@Nullable Failure failure) {
+            if (failure != null && (failure.code() == ErrorCode.TIMEOUT || failure.code() == ErrorCode.UNAVAILABLE)) {
+                step = Backoff.DEFAULT.scheduleRetry(loop, retryCount++, this::startAttempt);
+            } else {
+                callback.accept(failure);
+            }
+        }
+
+        @Override
+        public boolean isInDoubt() {
+            return retryCount > 0 || ((PendingItem) step).isInDoubt();
+        }
+
+        @Override
+        public void cancel() {
+            step.cancel();
+        }
+    }
 
     private final class LookupBatcher extends Batcher<Integer, Lookup> {
         LookupBatcher(ShardCaller shards) {
@@ -117,24 +154,22 @@ public final class Locator {
 
         @Override
         boolean canJoin(Creation first, Creation item) {
-            return first.spec().groups().equals(item.spec().groups())
-                    && Objects.equals(first.spec().controller(), item.spec().controller());
+            return first.spec.groups().equals(item.spec.groups())
+                    && Objects.equals(first.spec.controller(), item.spec.controller());
         }
 
         @Override
         Request buildRequest(List<Entry> entries) {
             List<DirectoryRequest.NewMailbox> mailboxes = entries.stream()
-                    .map(entry ->
-                            new DirectoryRequest.NewMailbox(entry.item.spec().name(), entry.item.shardId()))
+                    .map(entry -> new DirectoryRequest.NewMailbox(entry.item.spec.name(), entry.item.shardId))
                     .toList();
-            MailboxSpec first = entries.getFirst().item.spec();
+            MailboxSpec first = entries.getFirst().item.spec;
             return new DirectoryRequest.Create(mailboxes, first.groups(), first.controller());
         }
 
         @Override
         void deliverResult(Creation item, int index, Response response) {
-            item.callback()
-                    .accept(recordResult(item.spec().name(), index, response).failure());
+            item.finishAttempt(recordResult(item.spec.name(), index, response).failure());
         }
     }
 }

@@ -60,12 +60,20 @@ public final class TargetResolver {
     public Cancellable resolveTarget(
             Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
         Resolution resolution = new Resolution(target, probeCount, onResolved, onFailed);
-        if (loop.getNanoTime() - topologyExpiresAtNs >= 0) {
-            resolution.refreshTopology();
-        } else {
-            loop.execute(resolution::probeShards);
-        }
+        runWithRecentTopology(resolution::probeShards);
         return resolution;
+    }
+
+    /** Runs {@code task} later, after refreshing the topology unless that was tried in the last seconds. */
+    public void runWithRecentTopology(Runnable task) {
+        if (loop.getNanoTime() - topologyExpiresAtNs < 0) {
+            loop.execute(task);
+            return;
+        }
+        topology.refresh(() -> {
+            topologyExpiresAtNs = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_TOPOLOGY_AGE_MS);
+            task.run();
+        });
     }
 
     private final class Resolution implements Cancellable {
@@ -92,12 +100,9 @@ public final class TargetResolver {
             this.onFailed = onFailed;
         }
 
-        void refreshTopology() {
-            topology.refresh(() -> {
-                refreshed = true;
-                topologyExpiresAtNs = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_TOPOLOGY_AGE_MS);
-                probeShards();
-            });
+        private void refreshTopology() {
+            refreshed = true;
+            topology.refresh(this::probeShards);
         }
 
         void probeShards() {

@@ -1,0 +1,43 @@
+package io.postrider.client;
+
+import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.client.EncodedValue;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.Values;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes message bodies and checks them against the cluster's limits. It is thread-safe. */
+final class BodyEncoder {
+    private final Limits limits;
+
+    BodyEncoder(Limits limits) {
+        this.limits = limits;
+    }
+
+    /** Encodes {@code value} without checking limits. An {@link EncodedValue} is returned as it is. */
+    static Slice encodeValue(@Nullable Object value) {
+        try {
+            return value instanceof EncodedValue encoded ? encoded.bytes() : Slice.of(Values.encode(value));
+        } catch (IllegalArgumentException exception) {
+            throw new PostriderException(ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    void checkBody(byte[] body, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, body.length);
+        Arguments.checkMessageSize("message body", length, limits);
+        try {
+            Values.validate(new Slice(body, offset, length), limits.maxNestingDepth());
+        } catch (MalformedDataException exception) {
+            String message = "invalid message body: " + exception.getMessage();
+            throw new PostriderException(
+                    message.contains("maxNestingDepth") ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_ARGUMENT,
+                    message);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.postrider.client;
+
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.sending.SendChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One sender's messages to one mailbox: the lowest-cost way to send. It is thread-safe.
+ *
+ * <p>Bodies are encoded values, as {@link ValueWriter} produces them, and are copied before a call returns. After a
+ * failure the channel stays unusable, and {@link Sender#getChannel} returns a new one once that failure was reported.
+ */
+public final class Channel {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Channel.class);
+
+    private final Sender sender;
+    private final String mailbox;
+    private volatile @Nullable AcknowledgementListener listener;
+    private volatile @Nullable PostriderException failure;
+    private volatile long releasedBytes;
+    /** Guarded by the lock of the {@link HandoffQueue}. */
+    long acceptedBytes;
+
+    // Only the loop uses the remaining fields.
+    private @Nullable SendChannel channel;
+    private @Nullable List<Waiter> waiters;
+    private long deliveredBytes;
+    private boolean opened;
+    private boolean tracked;
+
+    private record Waiter(long releasedBytes, ChannelBarrier barrier) {}
+
+    Channel(Sender sender, String mailbox) {
+        this.sender = sender;
+        this.mailbox = mailbox;
+    }
+
+    public String getMailbox() {
+        return mailbox;
+    }
+
+    public void setListener(AcknowledgementListener listener) {
+        this.listener = listener;
+    }
+
+    /** Buffers one message, and blocks while the buffer is full. If it throws, this message was not buffered. */
+    public void send(byte[] body, int offset, int length) {
+        sender.encoder.checkBody(body, offset, length);
+        while (!sender.queue.offerMessage(this, body, offset, length)) {
+            sender.awaitSpace(this);
+        }
+    }
+
+    /** Buffers one message, or returns false if the buffer is full. */
+    public boolean trySend(byte[] body, int offset, int length) {
+        sender.encoder.checkBody(body, offset, length);
+        return sender.queue.offerMessage(this, body, offset, length);
+    }
+
+    long getReleasedBytes() {
+        return releasedBytes;
+    }
+
+    @Nullable
+    PostriderException getFailure() {
+        return failure;
+    }
+
+    void checkUsable() {
+        sender.checkOpen();
+        PostriderException exception = failure;
+        if (exception != null) {
+            sender.discardChannel(this);
+            throw new PostriderException(exception.getCode(), exception.getMessage(), exception.getOutcome());
+        }
+    }
+
+    void deliverMessage(byte[] body, int offset, int length) {
+        deliveredBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
+        openChannel().send(body, offset, length);
+        if (failure != null) {
+            releaseBytes();
+        } else if (!tracked) {
+            tracked = true;
+            sender.trackChannel(this);
+        }
+    }
+
+    /** Returns true, and expects to be tracked again on its next message, if the channel has nothing to flush. */
+    boolean untrackIfIdle() {
+        tracked = failure == null && releasedBytes < deliveredBytes;
+        return !tracked;
+    }
+
+    /** Tells {@code barrier} when the channel is open and its current messages are acknowledged, or has failed. */
+    void addWaiter(ChannelBarrier barrier) {
+        openChannel();
+        if (waiters == null) {
+            waiters = new ArrayList<>(1);
+        }
+        waiters.add(new Waiter(deliveredBytes, barrier));
+        notifyWaiters();
+    }
+
+    void removeWaiter(ChannelBarrier barrier) {
+        if (waiters != null) {
+            waiters.removeIf(waiter -> waiter.barrier() == barrier);
+        }
+    }
+
+    @Nullable
+    Failure getStallReason() {
+        return channel == null ? null : channel.getStallReason();
+    }
+
+    /** Fails the channel if it has unacknowledged messages. */
+    void discardMessages(Failure reason) {
+        if (channel != null && failure == null && releasedBytes < deliveredBytes) {
+            failChannel(new PostriderException(reason, channel.isInDoubt()));
+        }
+    }
+
+    private SendChannel openChannel() {
+        if (channel == null) {
+            channel = sender.session.openChannel(mailbox, new Events());
+        }
+        return channel;
+    }
+
+    private void releaseBytes() {
+        long total = deliveredBytes - (channel == null || failure != null ? 0 : channel.getBufferedBytes());
+        sender.queue.releaseBytes(total - releasedBytes);
+        releasedBytes = total;
+    }
+
+    private void failChannel(PostriderException exception) {
+        sender.recordFailure(this);
+        failure = exception;
+        releaseBytes();
+        AcknowledgementListener current = listener;
+        if (current != null) {
+            try {
+                current.onFailed(exception);
+            } catch (RuntimeException listenerException) {
+                LOGGER.error("onFailed threw for mailbox {}", mailbox, listenerException);
+            }
+        }
+        notifyWaiters();
+    }
+
+    private void notifyWaiters() {
+        while (waiters != null) {
+            if (waiters.isEmpty()) {
+                waiters = null;
+            } else if (failure != null || (opened && waiters.getFirst().releasedBytes() <= releasedBytes)) {
+                waiters.removeFirst().barrier().finishChannel(this);
+            } else {
+                return;
+            }
+        }
+    }
+
+    private final class Events implements ClusterAccess.ChannelListener {
+        @Override
+        public void onOpened(long lastSequence) {
+            opened = true;
+            notifyWaiters();
+        }
+
+        @Override
+        public void onAcknowledged(long sequence) {
+            releaseBytes();
+            AcknowledgementListener current = listener;
+            if (current != null) {
+                try {
+                    current.onAcknowledged(sequence);
+                } catch (RuntimeException exception) {
+                    LOGGER.error("onAcknowledged threw for mailbox {}", mailbox, exception);
+                }
+            }
+            if (waiters != null) {
+                waiters.forEach(waiter -> waiter.barrier().recordProgress());
+                notifyWaiters();
+            }
+        }
+
+        @Override
+        public void onFailed(Failure reason, boolean inDoubt) {
+            failChannel(new PostriderException(reason, inDoubt));
+        }
+    }
+}

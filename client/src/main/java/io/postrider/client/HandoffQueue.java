@@ -1,0 +1,173 @@
+package io.postrider.client;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.sending.SendChannel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Carries messages from producer threads to the event loop, and bounds the unacknowledged bytes.
+ *
+ * <p>Producers copy into a shared segment under one lock. The first message wakes the loop; while messages keep coming,
+ * the loop collects them on a timer, so a busy producer makes no system call.
+ *
+ * <p>A channel is full at {@link #CHANNEL_LIMIT_BYTES}. Above the client's limit, only channels with an empty buffer
+ * take a message, so that blocked mailboxes cannot stop the others. At twice that limit all channels are full.
+ */
+final class HandoffQueue {
+    static final int CHANNEL_LIMIT_BYTES = 4 << 20;
+    private static final int SEGMENT_BYTES = 256 << 10;
+    private static final int MAX_SPARE_SEGMENTS = 8;
+    private static final long POLL_INTERVAL_MICROS = 500;
+
+    private final EventLoop loop;
+    private final long clientLimitBytes;
+    private final Object lock = new Object();
+    private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+    private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+    private long acceptedBytes;
+    private long publishedReleasedBytes;
+    private boolean drainScheduled;
+
+    // Only the loop uses these two.
+    private long releasedBytes;
+    private boolean publishScheduled;
+
+    HandoffQueue(EventLoop loop, long clientLimitBytes) {
+        this.loop = loop;
+        this.clientLimitBytes = clientLimitBytes;
+    }
+
+    /** Returns false if the buffer is full, and throws if the channel takes no more messages. */
+    boolean offerMessage(Channel channel, byte[] body, int offset, int length) {
+        boolean wakeUp;
+        synchronized (lock) {
+            channel.checkUsable();
+            if (isFull(channel)) {
+                return false;
+            }
+            Segment segment = segments.peekLast();
+            if (segment == null || segment.bytes.getSize() >= SEGMENT_BYTES) {
+                segment = spareSegments.isEmpty() ? new Segment() : spareSegments.removeLast();
+                segments.addLast(segment);
+            }
+            segment.addMessage(channel, body, offset, length);
+            channel.acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
+            acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
+            wakeUp = !drainScheduled;
+            drainScheduled = true;
+        }
+        if (wakeUp) {
+            loop.execute(this::pollSegments);
+        }
+        return true;
+    }
+
+    /** Waits until {@code channel} has space, and returns false if {@code timeoutMs} passes without progress. */
+    boolean awaitSpace(Channel channel, long timeoutMs) throws InterruptedException {
+        long lastProgressAtNs = System.nanoTime();
+        long lastReleasedBytes = channel.getReleasedBytes();
+        synchronized (lock) {
+            while (isFull(channel)) {
+                channel.checkUsable();
+                if (channel.getReleasedBytes() != lastReleasedBytes) {
+                    lastReleasedBytes = channel.getReleasedBytes();
+                    lastProgressAtNs = System.nanoTime();
+                }
+                long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProgressAtNs);
+                if (remainingMs <= 0) {
+                    return false;
+                }
+                lock.wait(remainingMs);
+            }
+        }
+        return true;
+    }
+
+    /** Passes all messages accepted so far to their channels, and returns whether there were any. Runs on the loop. */
+    boolean drainSegments() {
+        List<Segment> drained;
+        synchronized (lock) {
+            drained = List.copyOf(segments);
+            segments.clear();
+        }
+        for (Segment segment : drained) {
+            segment.deliverMessages();
+            synchronized (lock) {
+                if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length <= 2 * SEGMENT_BYTES) {
+                    spareSegments.addLast(segment);
+                }
+            }
+        }
+        return !drained.isEmpty();
+    }
+
+    /** Frees space and wakes blocked producers, once for all acknowledgements of a loop iteration. Runs on the loop. */
+    void releaseBytes(long byteCount) {
+        releasedBytes += byteCount;
+        if (!publishScheduled) {
+            publishScheduled = true;
+            loop.execute(() -> {
+                publishScheduled = false;
+                synchronized (lock) {
+                    publishedReleasedBytes = releasedBytes;
+                    lock.notifyAll();
+                }
+            });
+        }
+    }
+
+    /** Makes blocked producers notice that their sender is closed. */
+    void wakeProducers() {
+        synchronized (lock) {
+            lock.notifyAll();
+        }
+    }
+
+    private boolean isFull(Channel channel) {
+        long channelBytes = channel.acceptedBytes - channel.getReleasedBytes();
+        long clientBytes = acceptedBytes - publishedReleasedBytes;
+        return channelBytes >= CHANNEL_LIMIT_BYTES
+                || clientBytes >= (channelBytes == 0 ? 2 * clientLimitBytes : clientLimitBytes);
+    }
+
+    private void pollSegments() {
+        if (!drainSegments()) {
+            synchronized (lock) {
+                if (segments.isEmpty()) {
+                    drainScheduled = false;
+                    return;
+                }
+            }
+        }
+        loop.schedule(POLL_INTERVAL_MICROS, TimeUnit.MICROSECONDS, this::pollSegments);
+    }
+
+    private static final class Segment {
+        private final ByteWriter bytes = new ByteWriter(4096);
+        private final List<Channel> channels = new ArrayList<>();
+
+        void addMessage(Channel channel, byte[] body, int offset, int length) {
+            int position = bytes.reserve(Integer.BYTES + length);
+            LittleEndian.putInt(bytes.getArray(), position, length);
+            System.arraycopy(body, offset, bytes.getArray(), position + Integer.BYTES, length);
+            channels.add(channel);
+        }
+
+        void deliverMessages() {
+            byte[] array = bytes.getArray();
+            int position = 0;
+            for (Channel channel : channels) {
+                int length = LittleEndian.getInt(array, position);
+                channel.deliverMessage(array, position + Integer.BYTES, length);
+                position += Integer.BYTES + length;
+            }
+            channels.clear();
+            bytes.truncate(0);
+        }
+    }
+}

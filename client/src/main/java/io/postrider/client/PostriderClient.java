@@ -1,0 +1,229 @@
+package io.postrider.client;
+
+import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.transport.ClusterFile;
+import io.postrider.transport.Transport;
+import io.postrider.transport.TransportLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a Postrider cluster. It is thread-safe and uses one daemon thread, its event loop.
+ *
+ * <p>Bodies and params are objects that {@link Values} can encode, or an {@link EncodedValue}.
+ */
+public final class PostriderClient extends ClusterClient implements AutoCloseable {
+    private static final long CONNECT_TIMEOUT_MS = 15_000;
+    private static final long RELEASE_TIMEOUT_MS = 2000;
+    private static final int ALL_HANDLERS_MASK = (1 << Handler.values().length) - 1;
+
+    private final Transport transport;
+    private final Router router;
+    private final SenderServices services;
+    private final SingleMessageSender singleMessages;
+
+    private PostriderClient(Transport transport, Router router, Limits limits) {
+        super(router);
+        this.transport = transport;
+        this.router = router;
+        long bufferLimitBytes = Math.min(Runtime.getRuntime().maxMemory() / 16, 256L << 20);
+        services = new SenderServices(
+                getRunner(),
+                new HandoffQueue(router.getLoop(), bufferLimitBytes),
+                new BodyEncoder(limits),
+                limits,
+                transport.getLoop(0)::isCurrentThread,
+                ConcurrentHashMap.newKeySet());
+        singleMessages = new SingleMessageSender(router, bufferLimitBytes);
+    }
+
+    /** Connects with the addresses and credentials in {@code clusterFile}, and returns once a node has responded. */
+    public static PostriderClient connect(Path clusterFile) {
+        return connect(ClusterFile.read(clusterFile));
+    }
+
+    public static PostriderClient connect(ClusterFile cluster) {
+        return connect(cluster, CONNECT_TIMEOUT_MS);
+    }
+
+    /** Throws a {@link PostriderException} with {@code UNAVAILABLE} or {@code UNAUTHORIZED} if no node accepts. */
+    public static PostriderClient connect(ClusterFile cluster, long timeoutMs) {
+        List<NodeInfo> seeds = cluster.listSeedNodes();
+        CallOptions options = CallOptions.DEFAULT.withTimeoutMs(timeoutMs);
+        if (seeds.isEmpty()) {
+            throw new PostriderException(ErrorCode.INVALID_ARGUMENT, "the cluster file lists no seed address");
+        }
+        Transport transport = Transport.openClient(cluster, 1);
+        TransportLoop loop = transport.getLoop(0);
+        Router router = CompletableFuture.supplyAsync(() -> Router.createForClient(loop, loop, seeds), loop::execute)
+                .join();
+        PostriderClient client = new PostriderClient(transport, router, cluster.limits());
+        try {
+            awaitResult(client.getRunner()
+                    .<Void>runCall(
+                            "connect",
+                            options,
+                            call -> new ConnectionAttempt(call, loop, seeds)
+                                    .awaitTopology(client.withOptions(options))));
+        } catch (RuntimeException exception) {
+            transport.close();
+            throw exception;
+        }
+        return client;
+    }
+
+    /** Defines a group from the source text of a JavaScript object expression. The cluster checks it on attach. */
+    public static GroupSpec defineGroup(String name, String source) {
+        return defineGroup(name, source, null);
+    }
+
+    public static GroupSpec defineGroup(String name, String source, @Nullable Object params) {
+        return createGroup(name, GroupCode.Language.JAVASCRIPT, source.getBytes(StandardCharsets.UTF_8), "", params);
+    }
+
+    /** Defines a group from a {@code .java} source file or a jar. The cluster must allow Java handlers. */
+    public static GroupSpec defineJavaGroup(String name, Path jarOrSource, String className) {
+        return defineJavaGroup(name, jarOrSource, className, null);
+    }
+
+    public static GroupSpec defineJavaGroup(String name, Path jarOrSource, String className, @Nullable Object params) {
+        GroupCode.Language language =
+                jarOrSource.toString().endsWith(".java") ? GroupCode.Language.JAVA_SOURCE : GroupCode.Language.JAVA_JAR;
+        try {
+            return createGroup(name, language, Files.readAllBytes(jarOrSource), className, params);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + jarOrSource + ": " + exception, exception);
+        }
+    }
+
+    public Limits getLimits() {
+        return services.limits();
+    }
+
+    /** Completes once the message is saved. Messages of one thread to one mailbox keep their order unless one fails. */
+    public CompletableFuture<Void> sendMessage(String mailbox, @Nullable Object body) {
+        return sendMessage(mailbox, body, CallOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Void> sendMessage(String mailbox, @Nullable Object body, CallOptions options) {
+        byte[] bytes;
+        try {
+            Arguments.checkMailboxName(mailbox, getLimits());
+            Slice encoded = BodyEncoder.encodeValue(body);
+            services.encoder().checkBody(encoded.array(), encoded.offset(), encoded.length());
+            bytes = encoded.copyBytes();
+        } catch (PostriderException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+        return getRunner().runCall("sendMessage", options, call -> singleMessages.sendMessage(call, mailbox, bytes));
+    }
+
+    public CompletableFuture<Sender> openSender() {
+        return openSender(SenderOptions.DEFAULT);
+    }
+
+    /** Fences the earlier instance of {@code name} and continues its numbering. */
+    public CompletableFuture<Sender> openSender(String name) {
+        return openSender(SenderOptions.DEFAULT.withName(name));
+    }
+
+    public CompletableFuture<Sender> openSender(SenderOptions options) {
+        return getRunner().runCall("openSender", options.toCallOptions(), call -> {
+            String name = options.name();
+            if (name != null) {
+                Arguments.checkName("sender", name, getLimits());
+            }
+            if (!options.site().isEmpty()) {
+                Arguments.checkName("site", options.site(), getLimits());
+            }
+            call.setStep(SenderSession.open(router, name, options.site(), session -> {
+                Sender sender = new Sender(services, session, options.toCallOptions());
+                services.openSenders().add(sender);
+                call.complete(sender);
+            }));
+        });
+    }
+
+    /**
+     * Closes the open senders, waits for {@code sendMessage} calls, and disconnects. It throws if closing a sender
+     * fails, since messages may then be lost. Other unfinished calls fail with {@code CANCELLED}.
+     */
+    @Override
+    public void close() {
+        if (services.isLoopThread().getAsBoolean()) {
+            throw new IllegalStateException("close would block the client's event loop");
+        }
+        try {
+            CompletableFuture<Void> sendersClosed = closeSenders();
+            CallOptions releaseOptions = CallOptions.DEFAULT.withTimeoutMs(RELEASE_TIMEOUT_MS);
+            // Each sendMessage call reports its own outcome, and a channel that is not released expires.
+            awaitResult(getRunner()
+                    .<Void>runCall(
+                            "close", CallOptions.DEFAULT, call -> singleMessages.awaitIdle(() -> call.complete(null)))
+                    .thenCompose(_ -> getRunner().runCall("close", releaseOptions, singleMessages::closeChannels))
+                    .handle((_, _) -> true));
+            awaitResult(sendersClosed);
+        } finally {
+            abort();
+        }
+    }
+
+    /** Disconnects at once. Unacknowledged messages may be lost, and unfinished calls fail with {@code CANCELLED}. */
+    public void abort() {
+        var _ = closeSenders();
+        CompletableFuture<Void> aborted = getRunner()
+                .runCall("abort", CallOptions.DEFAULT, _ -> getRunner().abortCalls());
+        if (!services.isLoopThread().getAsBoolean()) {
+            aborted.handle((_, _) -> true).join();
+        }
+        transport.close();
+    }
+
+    private CompletableFuture<Void> closeSenders() {
+        return CompletableFuture.allOf(
+                services.openSenders().stream().map(Sender::close).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static void awaitResult(CompletableFuture<?> future) {
+        try {
+            future.get();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new PostriderException(
+                    ErrorCode.CANCELLED, "the thread was interrupted", PostriderException.Outcome.UNKNOWN);
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof PostriderException cause
+                    ? new PostriderException(cause.getCode(), cause.getMessage(), cause.getOutcome())
+                    : new CompletionException(exception.getCause());
+        }
+    }
+
+    private static GroupSpec createGroup(
+            String name, GroupCode.Language language, byte[] content, String className, @Nullable Object params) {
+        byte[] encodedParams =
+                params == null ? null : BodyEncoder.encodeValue(params).copyBytes();
+        return new GroupSpec(
+                name, new GroupCode(language, content, className, ALL_HANDLERS_MASK), encodedParams, null, 0);
+    }
+}

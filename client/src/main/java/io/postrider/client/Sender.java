@@ -1,0 +1,223 @@
+package io.postrider.client;
+
+import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.client.Call;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.sending.SenderSession;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipelined sender. It is thread-safe.
+ *
+ * <p>Each mailbox gets this sender's messages once and in order, through moves and failovers. A failure that discards
+ * buffered messages is thrown by the next send to that mailbox, or else by the next flush or close. Only after that
+ * does a send to the mailbox start a new channel, so a gap never goes unreported.
+ */
+public final class Sender {
+    private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the sender is closed");
+
+    final HandoffQueue queue;
+    final BodyEncoder encoder;
+    final SenderSession session;
+    private final SenderServices services;
+    private final CallOptions options;
+    private final Map<String, Channel> channels = new ConcurrentHashMap<>();
+    private final Set<Channel> unreportedFailures = Collections.synchronizedSet(new LinkedHashSet<>());
+    /** Includes every channel with unacknowledged messages. Only the loop uses it. */
+    private final List<Channel> trackedChannels = new ArrayList<>();
+
+    private volatile boolean closed;
+    private @Nullable CompletableFuture<Void> closeFuture;
+
+    Sender(SenderServices services, SenderSession session, CallOptions options) {
+        this.services = services;
+        this.session = session;
+        this.options = options;
+        queue = services.queue();
+        encoder = services.encoder();
+    }
+
+    /** Returns what handlers see as {@code message.sender}. */
+    public String getName() {
+        return session.getIdentity().name();
+    }
+
+    /** Returns the channel to {@code mailbox}, which opens with its first message. */
+    public Channel getChannel(String mailbox) {
+        Channel channel = channels.get(mailbox);
+        if (channel != null) {
+            return channel;
+        }
+        Arguments.checkMailboxName(mailbox, services.limits());
+        return channels.computeIfAbsent(mailbox, _ -> new Channel(this, mailbox));
+    }
+
+    /**
+     * Buffers one message, and blocks only while the buffer of {@code mailbox} is full.
+     *
+     * @param body an object that {@link Values} can encode, or an {@link EncodedValue}
+     */
+    public void send(String mailbox, @Nullable Object body) {
+        Slice bytes = BodyEncoder.encodeValue(body);
+        getChannel(mailbox).send(bytes.array(), bytes.offset(), bytes.length());
+    }
+
+    /** Like {@link #send}, but returns false instead of blocking. */
+    public boolean trySend(String mailbox, @Nullable Object body) {
+        Slice bytes = BodyEncoder.encodeValue(body);
+        return getChannel(mailbox).trySend(bytes.array(), bytes.offset(), bytes.length());
+    }
+
+    /** Opens channels in bulk, so that their first messages do not wait for it. */
+    public CompletableFuture<Void> openChannels(Collection<String> mailboxes) {
+        List<String> names = List.copyOf(mailboxes);
+        return services.runner().runCall("openChannels", options, call -> {
+            checkOpen();
+            List<Channel> opening = names.stream().map(this::getChannel).toList();
+            ChannelBarrier.awaitChannels(call, opening, () -> reportFailures(call, opening), () -> {});
+        });
+    }
+
+    /** Completes when all earlier messages are acknowledged. After a timeout they stay buffered and are still retried. */
+    public CompletableFuture<Void> flush() {
+        return services.runner().runCall("flush", options, call -> {
+            List<Channel> flushing = listUnflushedChannels();
+            ChannelBarrier.awaitChannels(call, flushing, () -> reportFailures(call, flushing), () -> {});
+        });
+    }
+
+    /** Returns the sequence number of the last message that {@code mailbox} has saved from this sender, or 0. */
+    public CompletableFuture<Long> getLastSequence(String mailbox) {
+        return services.runner().runCall("getLastSequence", options, call -> {
+            checkOpen();
+            Arguments.checkMailboxName(mailbox, services.limits());
+            call.setStep(session.getLastSequence(mailbox, (_, result) -> {
+                if (result instanceof OperationResult.ChannelState state) {
+                    call.complete(state.lastSequence());
+                } else {
+                    call.finish((Failure) result);
+                }
+            }));
+        });
+    }
+
+    /** Flushes, and then releases the sender's state. After a timeout, unacknowledged messages are discarded. */
+    public synchronized CompletableFuture<Void> close() {
+        closed = true;
+        queue.wakeProducers();
+        if (closeFuture == null) {
+            closeFuture = services.runner().runCall("close", options, call -> {
+                List<Channel> flushing = listUnflushedChannels();
+                Runnable onFlushed = () -> {
+                    Cancellable release = session.close(call::recordProgress, () -> reportFailures(call, flushing));
+                    call.setStep(() -> {
+                        release.cancel();
+                        services.openSenders().remove(this);
+                    });
+                };
+                ChannelBarrier.awaitChannels(call, flushing, onFlushed, () -> {
+                    flushing.forEach(channel -> channel.discardMessages(CLOSED));
+                    session.close(() -> {});
+                    services.openSenders().remove(this);
+                });
+            });
+        }
+        return closeFuture;
+    }
+
+    void checkOpen() {
+        if (closed) {
+            throw new PostriderException(CLOSED.code(), CLOSED.message());
+        }
+    }
+
+    void awaitSpace(Channel channel) {
+        if (services.isLoopThread().getAsBoolean()) {
+            throw new IllegalStateException("send would block the client's event loop; use trySend in callbacks");
+        }
+        try {
+            if (queue.awaitSpace(channel, options.timeoutMs())) {
+                return;
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new PostriderException(ErrorCode.CANCELLED, "send was interrupted");
+        }
+        Failure timeout = new Failure(
+                ErrorCode.TIMEOUT,
+                "the buffer of mailbox '" + channel.getMailbox() + "' stayed full for timeoutMs "
+                        + options.timeoutMs());
+        Failure reason = services.runner()
+                .<Failure>runCall(
+                        "send",
+                        options,
+                        call -> call.complete(Objects.requireNonNullElse(channel.getStallReason(), timeout)))
+                .exceptionally(_ -> timeout)
+                .join();
+        throw new PostriderException(reason.code(), reason.message());
+    }
+
+    void trackChannel(Channel channel) {
+        trackedChannels.add(channel);
+        // A sender that never flushes must not keep its failed channels.
+        if (trackedChannels.size() > 2 * channels.size() + 16) {
+            trackedChannels.removeIf(Channel::untrackIfIdle);
+        }
+    }
+
+    void recordFailure(Channel channel) {
+        unreportedFailures.add(channel);
+    }
+
+    /** Forgets a channel whose failure has been reported. */
+    void discardChannel(Channel channel) {
+        unreportedFailures.remove(channel);
+        if (Objects.requireNonNull(channel.getFailure()).getCode() != ErrorCode.SENDER_FENCED) {
+            channels.remove(channel.getMailbox(), channel);
+        }
+    }
+
+    private List<Channel> listUnflushedChannels() {
+        queue.drainSegments();
+        trackedChannels.removeIf(Channel::untrackIfIdle);
+        List<Channel> unflushed = new ArrayList<>(unreportedFailures);
+        unflushed.addAll(trackedChannels);
+        return unflushed;
+    }
+
+    private void reportFailures(Call<Void> call, List<Channel> awaited) {
+        List<PostriderException> failures = new ArrayList<>();
+        for (Channel channel : awaited) {
+            PostriderException failure = channel.getFailure();
+            if (failure != null) {
+                failures.add(failure);
+                discardChannel(channel);
+            }
+        }
+        if (failures.isEmpty()) {
+            call.complete(null);
+            return;
+        }
+        PostriderException first = failures.getFirst();
+        String suffix = failures.size() == 1 ? "" : "; sends to " + (failures.size() - 1) + " more mailboxes failed";
+        boolean inDoubt =
+                failures.stream().anyMatch(failure -> failure.getOutcome() == PostriderException.Outcome.UNKNOWN);
+        call.fail(new PostriderException(new Failure(first.getCode(), first.getMessage() + suffix), inDoubt));
+    }
+}

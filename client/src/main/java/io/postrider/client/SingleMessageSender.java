@@ -1,0 +1,164 @@
+package io.postrider.client;
+
+import io.postrider.protocol.client.Call;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.routing.PendingItem;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.sending.SenderSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Implements {@code sendMessage} on the event loop.
+ *
+ * <p>Each mailbox has a channel of its own unnamed sender. When a message is given up, so is the channel, and the next
+ * message starts another: a sequence number is never used for two different messages.
+ */
+final class SingleMessageSender {
+    private static final int MAX_IDLE_CHANNELS = 1 << 16;
+
+    private final Router router;
+    private final long limitBytes;
+    private final LinkedHashMap<String, Stream> streams = new LinkedHashMap<>(16, 0.75f, true);
+    private final List<Runnable> idleCallbacks = new ArrayList<>();
+    private long pendingBytes;
+
+    SingleMessageSender(Router router, long limitBytes) {
+        this.router = router;
+        this.limitBytes = limitBytes;
+    }
+
+    void sendMessage(Call<Void> call, String mailbox, byte[] body) {
+        if (pendingBytes >= limitBytes) {
+            throw new PostriderException(
+                    ErrorCode.UNAVAILABLE,
+                    "unacknowledged sendMessage calls hold " + pendingBytes + " bytes; the limit is " + limitBytes);
+        }
+        PendingMessage message = new PendingMessage(call, body);
+        pendingBytes += body.length;
+        getStream(mailbox).addMessage(message);
+        call.setStep(message);
+    }
+
+    /** Runs {@code callback} once every call has ended. */
+    void awaitIdle(Runnable callback) {
+        idleCallbacks.add(callback);
+        checkIdle();
+    }
+
+    /** Releases the state of all channels in their mailboxes. */
+    void closeChannels(Call<Void> call) {
+        List<SendChannel> channels =
+                streams.values().stream().map(stream -> stream.channel).toList();
+        streams.clear();
+        if (channels.isEmpty()) {
+            call.complete(null);
+        } else {
+            call.setStep(SenderSession.closeChannels(channels, call::recordProgress, () -> call.complete(null)));
+        }
+    }
+
+    private Stream getStream(String mailbox) {
+        if (streams.size() > MAX_IDLE_CHANNELS && streams.firstEntry().getValue().openCallCount == 0) {
+            streams.firstEntry().getValue().closeStream();
+        }
+        return streams.computeIfAbsent(mailbox, Stream::new);
+    }
+
+    private void checkIdle() {
+        if (pendingBytes == 0) {
+            idleCallbacks.forEach(router.getLoop()::execute);
+            idleCallbacks.clear();
+        }
+    }
+
+    private final class PendingMessage implements PendingItem {
+        private final Call<Void> call;
+        private final byte[] body;
+        private @Nullable Stream stream;
+        private boolean ended;
+
+        PendingMessage(Call<Void> call, byte[] body) {
+            this.call = call;
+            this.body = body;
+        }
+
+        @Override
+        public boolean isInDoubt() {
+            return stream != null && (stream.openCallCount > 1 || stream.channel.isInDoubt());
+        }
+
+        /** Runs when the call ends for any reason. */
+        @Override
+        public void cancel() {
+            ended = true;
+            pendingBytes -= body.length;
+            if (stream != null && --stream.openCallCount == 0 && !stream.messages.isEmpty()) {
+                stream.closeStream();
+            }
+            checkIdle();
+        }
+    }
+
+    private final class Stream implements ClusterAccess.ChannelListener {
+        private final SendChannel channel;
+        private final ArrayDeque<PendingMessage> messages = new ArrayDeque<>(1);
+        private int openCallCount;
+        private long acknowledgedSequence;
+
+        Stream(String mailbox) {
+            channel = SenderSession.createUnnamed(router, "").openChannel(mailbox, this);
+        }
+
+        void addMessage(PendingMessage message) {
+            message.stream = this;
+            messages.add(message);
+            openCallCount++;
+            channel.send(message.body);
+        }
+
+        /** Returns the unacknowledged messages whose calls have not ended. */
+        List<PendingMessage> closeStream() {
+            streams.remove(channel.getName(), this);
+            channel.close(() -> {});
+            List<PendingMessage> remaining =
+                    messages.stream().filter(message -> !message.ended).toList();
+            messages.clear();
+            return remaining;
+        }
+
+        @Override
+        public void onAcknowledged(long sequence) {
+            while (acknowledgedSequence < sequence && !messages.isEmpty()) {
+                acknowledgedSequence++;
+                messages.removeFirst().call.complete(null);
+            }
+        }
+
+        @Override
+        public void onStalled(Failure reason) {
+            // While an earlier transmission is unanswered, the next refusal can give a definite outcome.
+            if (!channel.isInDoubt()) {
+                onFailed(reason, false);
+            }
+        }
+
+        @Override
+        public void onFailed(Failure failure, boolean inDoubt) {
+            for (PendingMessage message : closeStream()) {
+                if (failure.code() == ErrorCode.SENDER_EXPIRED && !inDoubt) {
+                    getStream(channel.getName()).addMessage(message);
+                } else {
+                    message.call.fail(new PostriderException(failure, inDoubt));
+                }
+            }
+        }
+    }
+}

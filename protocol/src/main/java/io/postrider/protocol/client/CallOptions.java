@@ -1,0 +1,32 @@
+package io.postrider.protocol.client;
+
+/**
+ * Options that every call accepts.
+ *
+ * @param timeoutMs the longest time without progress
+ * @param allowEmpty whether a selector may match nothing; unknown names in it are then skipped
+ */
+public record CallOptions(long timeoutMs, boolean allowEmpty, ProgressListener progressListener) {
+    public static final CallOptions DEFAULT = new CallOptions(60_000, false, (_, _) -> {});
+
+    /** Called on the client's event loop while a bulk call advances. It must not block. */
+    public interface ProgressListener {
+        void onProgress(int doneCount, int totalCount);
+    }
+
+    public CallOptions {
+        Arguments.checkMinimum("timeoutMs", timeoutMs, 1);
+    }
+
+    public CallOptions withTimeoutMs(long newTimeoutMs) {
+        return new CallOptions(newTimeoutMs, allowEmpty, progressListener);
+    }
+
+    public CallOptions withAllowEmpty(boolean newAllowEmpty) {
+        return new CallOptions(timeoutMs, newAllowEmpty, progressListener);
+    }
+
+    public CallOptions withProgressListener(ProgressListener newListener) {
+        return new CallOptions(timeoutMs, allowEmpty, newListener);
+    }
+}

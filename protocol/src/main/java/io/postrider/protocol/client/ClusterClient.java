@@ -1,0 +1,360 @@
+package io.postrider.protocol.client;
+
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.routing.TopologySnapshot;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The control operations of a cluster, on one event loop.
+ *
+ * <p>Any thread may call them. Their futures complete on the loop, so dependent stages must not block, and fail with a
+ * {@link PostriderException}. Cancelling a future stops its retries but does not undo what was applied.
+ */
+public class ClusterClient {
+    private final Router router;
+    private final CallRunner runner;
+    private final SessionPool sessions;
+    private final CallOptions options;
+    private final NameLister names;
+    private final PlacementCalls placements;
+
+    public ClusterClient(Router router) {
+        this(router, new CallRunner(router.getLoop()), new SessionPool(router.getLoop()), CallOptions.DEFAULT);
+    }
+
+    private ClusterClient(Router router, CallRunner runner, SessionPool sessions, CallOptions options) {
+        this.router = router;
+        this.runner = runner;
+        this.sessions = sessions;
+        this.options = options;
+        names = new NameLister(router);
+        placements = new PlacementCalls(router, sessions);
+    }
+
+    /** Returns a view of this client whose calls use {@code newOptions}. */
+    public final ClusterClient withOptions(CallOptions newOptions) {
+        return new ClusterClient(router, runner, sessions, newOptions);
+    }
+
+    /** Fetches the catalog's nodes and shards. If no node responds, it returns the cached ones or waits for the first. */
+    public final CompletableFuture<TopologySnapshot> getTopology() {
+        return runner.runCall("getTopology", options, call -> fetchTopology(call, 0));
+    }
+
+    public final CompletableFuture<Void> createMailbox(String name) {
+        return createMailbox(name, Target.ANY);
+    }
+
+    public final CompletableFuture<Void> createMailbox(String name, Target target) {
+        return createMailbox(new MailboxSpec(name, target, List.of(), null));
+    }
+
+    public final CompletableFuture<Void> createMailbox(MailboxSpec spec) {
+        return createMailboxes(List.of(spec));
+    }
+
+    /** Creates the mailboxes whose names do not exist, and leaves the others unchanged. */
+    public final CompletableFuture<Void> createMailboxes(List<MailboxSpec> specs) {
+        List<MailboxSpec> copy = List.copyOf(specs);
+        return runner.runCall("createMailboxes", options, call -> placements.createMailboxes(call, copy));
+    }
+
+    /** Waits for accepted messages and the outbox, unless {@code force}. */
+    public final CompletableFuture<Void> deleteMailbox(Selector selector, boolean force) {
+        return applyOperation("deleteMailbox", selector, new Operation.Delete(force, true));
+    }
+
+    /** Returns the first {@code limit} names that match {@code glob}, in order. It reads only the directory. */
+    public final CompletableFuture<List<String>> listNames(String glob, int limit) {
+        return runner.runCall("listNames", options, call -> {
+            Arguments.checkMinimum("limit", limit, 0);
+            names.listMatches(
+                    call,
+                    glob,
+                    limit,
+                    matches -> call.complete(
+                            matches.stream().map(SelectedMailbox::name).toList()));
+        });
+    }
+
+    /** Describes the selected mailboxes that exist. */
+    public final CompletableFuture<List<MailboxInfo>> listMailboxes(Selector selector) {
+        return runner.runCall(
+                "listMailboxes", options.withAllowEmpty(true), call -> describeSelection(call, selector, List::copyOf));
+    }
+
+    public final CompletableFuture<Optional<MailboxInfo>> describeMailbox(String name) {
+        return runner.runCall("describeMailbox", options.withAllowEmpty(true), call -> {
+            Arguments.checkMailboxName(name, getCachedLimits());
+            describeSelection(call, Selector.of(name), infos -> infos.stream().findFirst());
+        });
+    }
+
+    public final CompletableFuture<Void> attachGroup(Selector selector, GroupSpec group) {
+        return attachGroup(selector, List.of(group));
+    }
+
+    public final CompletableFuture<Void> attachGroup(Selector selector, List<GroupSpec> groups) {
+        return applyOperation("attachGroup", selector, new Operation.AttachGroups(List.copyOf(groups)));
+    }
+
+    /** Replaces the code of an attached group, and keeps its briefcase, cursor and timers. */
+    public final CompletableFuture<Void> replaceGroup(Selector selector, GroupSpec group) {
+        return applyOperation("replaceGroup", selector, new Operation.ReplaceGroup(group));
+    }
+
+    /** Detaches a group after it has handled all that was accepted before, or at once with {@code force}. */
+    public final CompletableFuture<Map<String, DetachedGroup>> detachGroup(
+            Selector selector, String group, boolean force) {
+        Operation operation = new Operation.DetachGroup(group, force, true);
+        return runner.runCall(
+                "detachGroup",
+                options,
+                call -> executeOperation(
+                        call,
+                        selector,
+                        operation,
+                        result -> DetachedGroup.of((OperationResult.Detached) result),
+                        call::complete));
+    }
+
+    /** Retries a suspended group's message, or with {@code skip} keeps it as a dead letter. */
+    public final CompletableFuture<Void> resumeGroup(Selector selector, String group, boolean skip) {
+        return applyOperation("resumeGroup", selector, new Operation.ResumeGroup(group, skip));
+    }
+
+    public final CompletableFuture<EncodedValue> getBriefcase(String mailbox, String group) {
+        return runner.runCall("getBriefcase", options.withAllowEmpty(false), call -> {
+            Arguments.checkMailboxName(mailbox, getCachedLimits());
+            readBriefcases(call, Selector.of(mailbox), group, briefcases -> call.complete(briefcases.get(mailbox)));
+        });
+    }
+
+    public final CompletableFuture<Map<String, EncodedValue>> getBriefcases(Selector selector, String group) {
+        return runner.runCall("getBriefcases", options, call -> readBriefcases(call, selector, group, call::complete));
+    }
+
+    /** Completes when every selected mailbox serves at {@code target}. */
+    public final CompletableFuture<Map<String, OperationResult.Located>> moveMailbox(Selector selector, Target target) {
+        return runner.runCall(
+                "moveMailbox",
+                options,
+                call -> names.expandSelector(
+                        call, selector, mailboxes -> placements.moveMailboxes(call, mailboxes, _ -> target)));
+    }
+
+    public final CompletableFuture<Map<String, OperationResult.Located>> moveMailboxes(List<MailboxMove> moves) {
+        List<MailboxMove> copy = List.copyOf(moves);
+        return runner.runCall("moveMailboxes", options, call -> placements.moveMailboxes(call, copy));
+    }
+
+    /** Returns the moves that would put each mailbox at the site that sends it most, largest gain first. */
+    public final CompletableFuture<List<MailboxMove>> planMoves(Selector selector, int maxMoves) {
+        return runner.runCall("planMoves", options, call -> {
+            Arguments.checkMinimum("maxMoves", maxMoves, 0);
+            describeSelection(call, selector, infos -> placements.planMoves(infos, maxMoves));
+        });
+    }
+
+    public final CompletableFuture<List<SuspendedGroup>> waitUntilHandled(Selector selector) {
+        return waitUntilHandled(selector, WaitOptions.DEFAULT);
+    }
+
+    /** Waits until all that was accepted before is handled and committed, and the resulting sends are accepted. */
+    public final CompletableFuture<List<SuspendedGroup>> waitUntilHandled(Selector selector, WaitOptions waitOptions) {
+        return runner.runCall(
+                "waitUntilHandled",
+                options,
+                call -> names.expandSelector(
+                        call, selector, new HandledWaiter(router, sessions, call, waitOptions)::runRound));
+    }
+
+    public final CompletableFuture<List<MailboxDeadLetter>> listDeadLetters(Selector selector) {
+        return runner.runCall(
+                "listDeadLetters",
+                options,
+                call -> this.<List<MailboxDeadLetter>>runOnSelection(
+                        call,
+                        selector,
+                        item -> readDeadLetters(item, new ArrayList<>()),
+                        results -> call.complete(
+                                results.values().stream().flatMap(List::stream).toList())));
+    }
+
+    /** Returns the number of deleted dead letters. */
+    public final CompletableFuture<Long> deleteDeadLetters(Selector selector) {
+        return runner.runCall(
+                "deleteDeadLetters",
+                options,
+                call -> executeOperation(
+                        call,
+                        selector,
+                        new Operation.DeleteDeadLetters(),
+                        result -> ((OperationResult.Counted) result).count(),
+                        counts -> call.complete(counts.values().stream().reduce(0L, Long::sum))));
+    }
+
+    /** Returns the retained {@code ctx.log} lines after {@code afterId}, or none if there is none within {@code waitMs}. */
+    public final CompletableFuture<List<LogLine>> readLog(String mailbox, long afterId, long waitMs) {
+        return runner.runCall("readLog", options, call -> {
+            Arguments.checkMailboxName(mailbox, getCachedLimits());
+            Operation operation = new Operation.ReadLog(afterId);
+            call.setStep(router.execute(mailbox, 0, RequestId.NONE, operation, new LogPoll(call, waitMs)));
+        });
+    }
+
+    /** Opens the durable cursor {@code name}, which is created if it does not exist. */
+    public final CompletableFuture<Subscription> openSubscription(String mailbox, String name) {
+        return runner.runCall("openSubscription", options, call -> {
+            Arguments.checkName("subscription", name, getCachedLimits());
+            openCursor(call, mailbox, new Operation.OpenSubscription(name, false));
+        });
+    }
+
+    /** Follows the messages that {@code mailbox} accepts from now on, without consuming them. */
+    public final CompletableFuture<Subscription> openTail(String mailbox) {
+        return runner.runCall("openTail", options, call -> {
+            String name = "tail-"
+                    + HexFormat.of().toHexDigits(router.getLoop().getRandom().nextLong());
+            openCursor(call, mailbox, new Operation.OpenSubscription(name, true));
+        });
+    }
+
+    protected final CallRunner getRunner() {
+        return runner;
+    }
+
+    private Limits getCachedLimits() {
+        return router.getTopology().getSnapshot().getLimits();
+    }
+
+    private void fetchTopology(Call<TopologySnapshot> call, int retryCount) {
+        router.getTopology().refresh(() -> {
+            TopologySnapshot snapshot = router.getTopology().getSnapshot();
+            if (snapshot.getVersion() > 0) {
+                call.complete(snapshot);
+            } else {
+                call.setStep(Backoff.DEFAULT.scheduleRetry(
+                        router.getLoop(), retryCount, () -> fetchTopology(call, retryCount + 1)));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> applyOperation(String callName, Selector selector, Operation operation) {
+        return runner.runCall(
+                callName,
+                options,
+                call -> executeOperation(call, selector, operation, result -> result, _ -> call.complete(null)));
+    }
+
+    private <R> void executeOperation(
+            Call<?> call,
+            Selector selector,
+            Operation operation,
+            Function<OperationResult, R> converter,
+            Consumer<Map<String, R>> onSucceeded) {
+        Arguments.checkOperation(operation, getCachedLimits());
+        runOnSelection(
+                call,
+                selector,
+                item -> item.executeOperation(operation, result -> item.succeed(converter.apply(result))),
+                onSucceeded);
+    }
+
+    private <R> void runOnSelection(
+            Call<?> call, Selector selector, Consumer<BulkRun<R>.Item> action, Consumer<Map<String, R>> onSucceeded) {
+        names.expandSelector(
+                call,
+                selector,
+                mailboxes -> new BulkRun<>(router, sessions, call, mailboxes, onSucceeded).startItems(action));
+    }
+
+    private <T> void describeSelection(Call<T> call, Selector selector, Function<Collection<MailboxInfo>, T> finisher) {
+        Function<OperationResult, MailboxDescription> converter =
+                result -> ((OperationResult.Described) result).description();
+        executeOperation(
+                call,
+                selector,
+                new Operation.Describe(),
+                converter,
+                descriptions -> router.getTargets()
+                        .runWithRecentTopology(() -> call.complete(finisher.apply(descriptions.values().stream()
+                                .map(this::addReplicas)
+                                .toList()))));
+    }
+
+    private MailboxInfo addReplicas(MailboxDescription description) {
+        Topology.ShardEntry shard = router.getTopology()
+                .getSnapshot()
+                .getShard(description.location().shardId());
+        return new MailboxInfo(
+                description,
+                shard == null ? List.of(description.node()) : shard.membership().voters());
+    }
+
+    private void readBriefcases(
+            Call<?> call, Selector selector, String group, Consumer<Map<String, EncodedValue>> onSucceeded) {
+        Function<OperationResult, EncodedValue> converter =
+                result -> EncodedValue.ofBriefcase(((OperationResult.BriefcaseValue) result).briefcase());
+        executeOperation(call, selector, new Operation.GetBriefcase(group), converter, onSucceeded);
+    }
+
+    private static void readDeadLetters(BulkRun<List<MailboxDeadLetter>>.Item item, List<MailboxDeadLetter> letters) {
+        long afterId = letters.isEmpty() ? 0 : letters.getLast().id();
+        item.executeOperation(new Operation.ListDeadLetters(afterId), result -> {
+            List<DeadLetter> page = ((OperationResult.DeadLetters) result).deadLetters();
+            page.forEach(letter -> letters.add(MailboxDeadLetter.of(item.getName(), letter)));
+            if (page.isEmpty()) {
+                item.succeed(letters);
+            } else {
+                readDeadLetters(item, letters);
+            }
+        });
+    }
+
+    private void openCursor(Call<Subscription> call, String mailbox, Operation.OpenSubscription opening) {
+        List<SelectedMailbox> selected = List.of(new SelectedMailbox(mailbox, null, false));
+        BulkRun<Subscription> run =
+                new BulkRun<>(router, sessions, call, selected, results -> call.complete(results.get(mailbox)));
+        run.startItems(item -> item.executeOperation(
+                opening,
+                result -> item.succeed(new Subscription(
+                        router,
+                        runner,
+                        options,
+                        new DirectoryRequest.NamedLocation(mailbox, item.getLocation()),
+                        opening,
+                        ((OperationResult.Messages) result).nextOffset(),
+                        location -> deleteCursor(new SelectedMailbox(mailbox, location, true), opening.name())))));
+    }
+
+    private CompletableFuture<Void> deleteCursor(SelectedMailbox mailbox, String name) {
+        return runner.runCall(
+                "deleteSubscription",
+                options,
+                call -> new BulkRun<OperationResult>(router, sessions, call, List.of(mailbox), _ -> call.complete(null))
+                        .startItems(
+                                item -> item.executeOperation(new Operation.DeleteSubscription(name), item::succeed)));
+    }
+}
