@@ -1,5 +1,8 @@
 package io.postrider.protocol.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /** The unit of which the replicas of a shard occupy three. */
 public enum FailureDomain {
     MACHINE,
@@ -9,5 +12,25 @@ public enum FailureDomain {
     public boolean isShared(NodeInfo first, NodeInfo second) {
         return first.machine().equals(second.machine())
                 || (this == SITE && first.site().equals(second.site()));
+    }
+
+    public boolean isIndependent(NodeInfo node, List<NodeInfo> others) {
+        for (NodeInfo other : others) {
+            if (isShared(node, other)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the first nodes of {@code candidates} in distinct failure domains, at most one per replica of a shard. */
+    public List<NodeInfo> selectIndependent(List<NodeInfo> candidates) {
+        List<NodeInfo> selected = new ArrayList<>();
+        for (NodeInfo candidate : candidates) {
+            if (selected.size() < Membership.REPLICA_COUNT && isIndependent(candidate, selected)) {
+                selected.add(candidate);
+            }
+        }
+        return selected;
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.protocol.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -7,4 +8,14 @@ import java.util.List;
  *
  * @param version increases with every change, so that caches keep the newest value
  */
-public record Membership(int shardId, long version, List<NodeInfo> voters, List<NodeInfo> learners) {}
+public record Membership(int shardId, long version, List<NodeInfo> voters, List<NodeInfo> learners) {
+    public static final int REPLICA_COUNT = 3;
+    public static final long INITIAL_VERSION = 1;
+
+    /** Returns the voters, then the learners. */
+    public List<NodeInfo> listMembers() {
+        List<NodeInfo> members = new ArrayList<>(voters);
+        members.addAll(learners);
+        return members;
+    }
+}

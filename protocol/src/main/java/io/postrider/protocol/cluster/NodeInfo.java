@@ -1,6 +1,7 @@
 package io.postrider.protocol.cluster;
 
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * The identity, address and labels of a node.
@@ -9,6 +10,15 @@ import java.util.HexFormat;
  * @param loopCount the number of event loops, fixed when the data directory is created
  */
 public record NodeInfo(long id, String host, int port, int loopCount, String region, String site, String machine) {
+    public static List<Long> listIds(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::id).toList();
+    }
+
+    /** Compares by id, because addresses in {@code nodes} may be stale. */
+    public boolean isIn(List<NodeInfo> nodes) {
+        return nodes.stream().anyMatch(node -> node.id == id);
+    }
+
     /** Returns the index of the event loop that hosts this node's replica of {@code shardId}. */
     public int getLoopIndex(int shardId) {
         return Math.floorMod(shardId, loopCount);

@@ -18,7 +18,11 @@ public record Topology(long version, Limits limits, List<NodeEntry> nodes, List<
         REPLACED
     }
 
-    public record NodeEntry(NodeInfo info, NodeState state, ProcessInfo process) {}
+    public record NodeEntry(NodeInfo info, NodeState state, ProcessInfo process) {
+        public NodeEntry withState(NodeState newState) {
+            return new NodeEntry(info, newState, process);
+        }
+    }
 
     /** A shard, whose leadership returns to {@code preferredLeaderId} whenever that node is a current voter. */
     public record ShardEntry(Membership membership, long preferredLeaderId) {}

@@ -1,7 +1,31 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.runtime.Role;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Requests to the catalog, and requests that a node answers without being a leader. */
 public sealed interface ClusterRequest extends Request {
+    /** Returns the least role that may make this request. */
+    default Role getRequiredRole() {
+        return switch (this) {
+            case Ping _, GetTopology _ -> Role.DEVICE;
+            case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
+            case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
+            default -> Role.NODE;
+        };
+    }
+
+    /** A request that only the catalog's leader answers. */
+    sealed interface CatalogRequest extends ClusterRequest {}
+
     /** Answered at once: {@code Done} by the leader of the addressed shard, and {@code NotLeader} by any other node. */
     record Ping() implements ClusterRequest {}
 
@@ -10,4 +34,68 @@ public sealed interface ClusterRequest extends Request {
      * from the node's cache.
      */
     record GetTopology(long afterVersion) implements ClusterRequest {}
+
+    /** Answered with {@code TopologyChanges} from the node's cache. */
+    record GetCachedTopology(long afterVersion) implements ClusterRequest {}
+
+    /** Answered with the node's own {@code NodeReports}, whose lists are empty unless {@code isDetailed}. */
+    record GetNodeReport(boolean isDetailed) implements ClusterRequest {}
+
+    /** Answered with the {@code NodeReports} of those {@code nodes} that answer the addressed node in time. */
+    record CollectReports(List<NodeInfo> nodes, boolean isDetailed) implements ClusterRequest {}
+
+    /** Revives the node's replica of the addressed shard, if it has no leader and its log still ends in {@code lastLogTerm}. */
+    record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
+
+    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. */
+    record OfferLeadership(long planVersion) implements ClusterRequest {}
+
+    /**
+     * Announces the sender's address and cluster, and is answered with {@code Discovered}.
+     *
+     * @param contact null if the sender knows no cluster
+     * @param silentIds nodes for which the sender needs a newer address
+     */
+    record Discover(Topology.NodeEntry sender, @Nullable ClusterContact contact, List<Long> silentIds)
+            implements ClusterRequest {}
+
+    /** Paxos phase 1 among the seeds if {@code founders} is empty, else phase 2. Answered with {@code FoundingVote}. */
+    record ProposeFounders(long ballot, List<Topology.NodeEntry> founders) implements ClusterRequest {}
+
+    /** From the catalog's leader to a node whose assignment has changed. */
+    record Assign(Assignment assignment) implements ClusterRequest {}
+
+    /** Answered with the {@code PlanResult} that the node has. */
+    record GetCachedPlan(int shardId) implements ClusterRequest {}
+
+    /** Answered with a {@code PlanResult}. */
+    record GetPlan(int shardId) implements CatalogRequest {}
+
+    /** Answered with {@code TopologyChanges}. */
+    record ReadTopology(long afterVersion) implements CatalogRequest {}
+
+    /**
+     * Registers a node, and is answered with {@code Joined}.
+     *
+     * @param entryVersion an existing entry is updated only if it has this version, so a late duplicate changes nothing
+     */
+    record Join(NodeInfo node, ProcessInfo process, long entryVersion) implements CatalogRequest {}
+
+    record ReportMembership(Membership membership) implements CatalogRequest {}
+
+    /** Abandons a shard that is not established, and gives its owner a new one with these first followers. */
+    record RecreateShard(int shardId, List<Long> followerIds) implements CatalogRequest {}
+
+    /** Answered with {@code ControllerLease}. */
+    record GetControllers(long knownVersion) implements CatalogRequest {}
+
+    /**
+     * Sets or removes a controller, and is answered after all earlier leases have expired.
+     *
+     * @param baseVersion a version read after the call began. A later change of the same scope wins.
+     */
+    record PutController(String site, @Nullable String source, long baseVersion) implements CatalogRequest {}
+
+    /** Starts to drain the nodes unless it has started, and is answered with {@code DrainProgress}. */
+    record DrainNodes(List<Long> nodeIds) implements CatalogRequest {}
 }

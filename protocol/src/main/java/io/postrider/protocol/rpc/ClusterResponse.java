@@ -1,8 +1,35 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.cluster.ControllerSet;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.cluster.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link ClusterRequest}. */
 public sealed interface ClusterResponse extends Response {
     record TopologyChanges(Topology topology) implements ClusterResponse {}
+
+    record NodeReports(List<NodeReport> reports) implements ClusterResponse {}
+
+    /** {@code addresses} are claims that the receiver must verify. */
+    record Discovered(@Nullable ClusterContact contact, List<NodeInfo> addresses) implements ClusterResponse {}
+
+    /** The durable state of a Paxos acceptor after a proposal. */
+    record FoundingVote(boolean isGranted, long promisedBallot, long acceptedBallot, List<Topology.NodeEntry> founders)
+            implements ClusterResponse {}
+
+    record Joined(Assignment assignment) implements ClusterResponse {}
+
+    /** {@code isAbandoned} says that the shard was never established and that its replicas must be deleted. */
+    record PlanResult(@Nullable ShardPlan plan, boolean isAbandoned) implements ClusterResponse {}
+
+    /** {@code controllers} is null if the caller's version is current. The lease starts when the request was sent. */
+    record ControllerLease(@Nullable ControllerSet controllers, int leaseMs) implements ClusterResponse {}
+
+    record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}
 }

@@ -2,11 +2,21 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.runtime.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to a directory shard. Every name must hash to the addressed shard. */
 public sealed interface DirectoryRequest extends Request {
+    /** Returns the least role that may make this request. */
+    default Role getRequiredRole() {
+        return switch (this) {
+            case LookUp _, AllocateGeneration _ -> Role.DEVICE;
+            case ListNames _, Create _ -> Role.OPERATOR;
+            case UpdateLocations _ -> Role.NODE;
+        };
+    }
+
     /** A linearizable read, answered with {@code Locations}. */
     record LookUp(List<String> names) implements DirectoryRequest {}
 
@@ -16,12 +26,18 @@ public sealed interface DirectoryRequest extends Request {
     /**
      * Answered with {@code Locations} once each mailbox serves or has been refused. An existing name is left unchanged.
      *
+     * @param token random, and the same for each retry, so that a late duplicate does not recreate a deleted mailbox
      * @param groups attached to each new mailbox as it is created
      */
     record Create(
+            long token,
             List<NewMailbox> mailboxes,
             List<GroupSpec> groups,
-            @Nullable String controller) implements DirectoryRequest {}
+            @Nullable String controller) implements DirectoryRequest {
+        public Create(List<NewMailbox> mailboxes, List<GroupSpec> groups, @Nullable String controller) {
+            this(mailboxes.hashCode(), mailboxes, groups, controller);
+        }
+    }
 
     /** Answered with a {@code Generation} above all earlier ones. */
     record AllocateGeneration() implements DirectoryRequest {}

@@ -16,7 +16,7 @@ public sealed interface DirectoryResponse extends Response {
 
     record Generation(long generation) implements DirectoryResponse {}
 
-    /** Exactly one component is non-null. */
+    /** One component is non-null, or neither if an earlier attempt created the mailbox and it has been deleted. */
     record NameResult(
             @Nullable MailboxLocation location, @Nullable Failure failure) {}
 }

@@ -1,0 +1,133 @@
+package io.postrider.protocol.cluster;
+
+import io.postrider.protocol.cluster.Topology.NodeState;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.CancellableSlot;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.routing.TopologySnapshot;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's cluster-wide calls. Each is retried until it is answered or cancelled, on the router's event loop. */
+public final class ClusterAdmin {
+    private static final int DRAIN_POLL_INTERVAL_MS = 200;
+
+    private final Router router;
+
+    public ClusterAdmin(Router router) {
+        this.router = router;
+    }
+
+    public Cancellable getStatus(Consumer<ClusterStatus> callback) {
+        return collectReports(true, builder -> callback.accept(builder.buildStatus()));
+    }
+
+    public Cancellable listNodes(Consumer<List<NodeStatus>> callback) {
+        return collectReports(false, builder -> callback.accept(builder.listNodes()));
+    }
+
+    /** Sets the controller of {@code site}, or of the cluster if it is null. A null {@code source} removes it. */
+    public Cancellable setController(
+            @Nullable String site, @Nullable String source, Consumer<@Nullable Failure> callback) {
+        if (ControllerSet.CLUSTER_SCOPE.equals(site)) {
+            Failure failure = new Failure(ErrorCode.INVALID_ARGUMENT, "site name is empty");
+            return router.getLoop().schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(failure));
+        }
+        CancellableSlot slot = new CancellableSlot();
+        Consumer<Response> finish = response -> callback.accept(response instanceof Failure failure ? failure : null);
+        slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.GetControllers(0), response -> {
+            if (response instanceof ClusterResponse.ControllerLease lease) {
+                long baseVersion = Objects.requireNonNullElse(lease.controllers(), ControllerSet.EMPTY)
+                        .version();
+                Request request = new ClusterRequest.PutController(
+                        Objects.requireNonNullElse(site, ControllerSet.CLUSTER_SCOPE), source, baseVersion);
+                slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, request, finish));
+            } else {
+                finish.accept(response);
+            }
+        }));
+        return slot;
+    }
+
+    /** Moves all replicas off the matching nodes, which may be down, and reports null once none is left. */
+    public Cancellable drain(
+            Target target, IntConsumer remainingReplicaListener, Consumer<@Nullable Failure> callback) {
+        CancellableSlot slot = new CancellableSlot();
+        fetchTopology(slot, 0, topology -> {
+            List<Long> nodeIds = topology.getNodes().stream()
+                    .map(Topology.NodeEntry::info)
+                    .filter(target::matchesNode)
+                    .map(NodeInfo::id)
+                    .toList();
+            if (nodeIds.isEmpty()) {
+                callback.accept(new Failure(ErrorCode.NO_MATCH, "no node matches the target of the drain"));
+            } else {
+                pollDrain(slot, new ClusterRequest.DrainNodes(nodeIds), remainingReplicaListener, callback);
+            }
+        });
+        return slot;
+    }
+
+    /** Revives the shards without a leader that {@code mode} permits, and reports the ids of those that got one. */
+    public Cancellable recover(RecoveryMode mode, Consumer<List<Integer>> callback) {
+        return new ShardRecovery(this, router, mode, callback).start();
+    }
+
+    Cancellable collectReports(boolean isDetailed, Consumer<StatusBuilder> callback) {
+        CancellableSlot slot = new CancellableSlot();
+        fetchTopology(slot, 0, topology -> {
+            List<NodeInfo> nodes = topology.getNodes().stream()
+                    .filter(node -> node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING)
+                    .map(Topology.NodeEntry::info)
+                    .toList();
+            slot.setStep(ReportCollector.collectReports(
+                    router, nodes, isDetailed, reports -> callback.accept(new StatusBuilder(topology, reports))));
+        });
+        return slot;
+    }
+
+    private void pollDrain(
+            CancellableSlot slot, Request request, IntConsumer listener, Consumer<@Nullable Failure> callback) {
+        slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, request, response -> {
+            if (response instanceof ClusterResponse.DrainProgress(int remainingCount) && remainingCount > 0) {
+                slot.setStep(router.getLoop()
+                        .schedule(
+                                DRAIN_POLL_INTERVAL_MS,
+                                TimeUnit.MILLISECONDS,
+                                () -> pollDrain(slot, request, listener, callback)));
+                listener.accept(remainingCount);
+            } else {
+                callback.accept(response instanceof Failure failure ? failure : null);
+            }
+        }));
+    }
+
+    private void fetchTopology(CancellableSlot slot, int retryCount, Consumer<TopologySnapshot> callback) {
+        boolean[] isCancelled = new boolean[1];
+        slot.setStep(() -> isCancelled[0] = true);
+        router.getTopology().refresh(() -> {
+            if (isCancelled[0]) {
+                return;
+            }
+            TopologySnapshot snapshot = router.getTopology().getSnapshot();
+            if (snapshot.getVersion() > 0) {
+                callback.accept(snapshot);
+            } else {
+                slot.setStep(Backoff.DEFAULT.scheduleRetry(
+                        router.getLoop(), retryCount, () -> fetchTopology(slot, retryCount + 1, callback)));
+            }
+        });
+    }
+}

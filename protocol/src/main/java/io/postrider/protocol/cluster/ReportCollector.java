@@ -1,0 +1,134 @@
+package io.postrider.protocol.cluster;
+
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Collects the reports of the nodes that answer in time. A long list is split among delegates, so that no process
+ * connects to many more nodes than the square root of their number.
+ */
+public final class ReportCollector implements Cancellable {
+    private static final int MAX_DIRECT_NODES = 64;
+    private static final int REPORT_TIMEOUT_MS = 2000;
+    private static final int MAX_DELEGATE_CANDIDATES = 4;
+    private static final int HEDGE_DELAY_MS = 300;
+
+    private final Router router;
+    private final boolean isDetailed;
+    private final Consumer<List<NodeReport>> callback;
+    private final List<NodeReport> reports = new ArrayList<>();
+    private final List<Cancellable> steps = new ArrayList<>();
+    private int openCount = 1;
+
+    private ReportCollector(Router router, boolean isDetailed, Consumer<List<NodeReport>> callback) {
+        this.router = router;
+        this.isDetailed = isDetailed;
+        this.callback = callback;
+        steps.add(router.getLoop().schedule(0, TimeUnit.MILLISECONDS, this::finishStep));
+    }
+
+    public static Cancellable collectDirectly(
+            Router router, List<NodeInfo> nodes, boolean isDetailed, Consumer<List<NodeReport>> callback) {
+        ReportCollector collector = new ReportCollector(router, isDetailed, callback);
+        nodes.forEach(collector::queryNode);
+        return collector;
+    }
+
+    static Cancellable collectReports(
+            Router router, List<NodeInfo> nodes, boolean isDetailed, Consumer<List<NodeReport>> callback) {
+        if (nodes.size() <= MAX_DIRECT_NODES) {
+            return collectDirectly(router, nodes, isDetailed, callback);
+        }
+        ReportCollector collector = new ReportCollector(router, isDetailed, callback);
+        int groupSize = (int) Math.ceil(Math.sqrt(nodes.size()));
+        for (int start = 0; start < nodes.size(); start += groupSize) {
+            collector.new Group(nodes.subList(start, Math.min(start + groupSize, nodes.size()))).findDelegate();
+        }
+        return collector;
+    }
+
+    @Override
+    public void cancel() {
+        steps.forEach(Cancellable::cancel);
+    }
+
+    private void queryNode(NodeInfo node) {
+        openCount++;
+        steps.add(router.callNode(
+                node, ShardIds.CATALOG, new ClusterRequest.GetNodeReport(isDetailed), REPORT_TIMEOUT_MS, response -> {
+                    addReports(response);
+                    finishStep();
+                }));
+    }
+
+    private boolean addReports(Response response) {
+        return response instanceof ClusterResponse.NodeReports result && reports.addAll(result.reports());
+    }
+
+    private void finishStep() {
+        if (--openCount == 0) {
+            callback.accept(reports);
+        }
+    }
+
+    /** Nodes whose reports the first of them that answers a ping collects. */
+    private final class Group {
+        private final List<NodeInfo> nodes;
+        private final List<Cancellable> probes = new ArrayList<>();
+        private int failureCount;
+
+        Group(List<NodeInfo> nodes) {
+            this.nodes = nodes;
+        }
+
+        void findDelegate() {
+            openCount++;
+            steps.add(this::cancelProbes);
+            int candidateCount = Math.min(nodes.size(), MAX_DELEGATE_CANDIDATES);
+            for (int index = 0; index < candidateCount; index++) {
+                NodeInfo node = nodes.get(index * nodes.size() / candidateCount);
+                probes.add(router.getLoop()
+                        .schedule(
+                                (long) index * HEDGE_DELAY_MS,
+                                TimeUnit.MILLISECONDS,
+                                () -> probeNode(node, candidateCount)));
+            }
+        }
+
+        private void probeNode(NodeInfo node, int candidateCount) {
+            probes.add(router.callNode(
+                    node, ShardIds.CATALOG, new ClusterRequest.Ping(), REPORT_TIMEOUT_MS, response -> {
+                        if (!(response instanceof Failure)) {
+                            cancelProbes();
+                            steps.add(router.callNode(
+                                    node,
+                                    ShardIds.CATALOG,
+                                    new ClusterRequest.CollectReports(nodes, isDetailed),
+                                    2L * REPORT_TIMEOUT_MS,
+                                    this::finishGroup));
+                        } else if (++failureCount == candidateCount) {
+                            finishGroup(response);
+                        }
+                    }));
+        }
+
+        private void finishGroup(Response response) {
+            if (!addReports(response)) {
+                nodes.forEach(ReportCollector.this::queryNode);
+            }
+            finishStep();
+        }
+
+        private void cancelProbes() {
+            probes.forEach(Cancellable::cancel);
+        }
+    }
+}

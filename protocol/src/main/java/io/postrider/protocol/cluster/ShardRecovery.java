@@ -1,0 +1,101 @@
+package io.postrider.protocol.cluster;
+
+import io.postrider.protocol.cluster.StatusBuilder.LocatedReplica;
+import io.postrider.protocol.routing.CancellableSlot;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader in
+ * any poll: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica.
+ */
+final class ShardRecovery {
+    private static final int POLL_INTERVAL_MS = 250;
+    private static final int STAGE_TIMEOUT_MS = 6000;
+    private static final int CALL_TIMEOUT_MS = 3000;
+
+    private final ClusterAdmin admin;
+    private final Router router;
+    private final Consumer<List<Integer>> callback;
+    private final ArrayDeque<RecoveryMode> remainingStages = new ArrayDeque<>();
+    private final CancellableSlot slot = new CancellableSlot();
+    private final Set<Integer> leaderlessIds = new TreeSet<>();
+    private final Set<Integer> attemptedIds = new TreeSet<>();
+    private long stageStartedAtNs;
+
+    ShardRecovery(ClusterAdmin admin, Router router, RecoveryMode mode, Consumer<List<Integer>> callback) {
+        this.admin = admin;
+        this.router = router;
+        this.callback = callback;
+        remainingStages.add(RecoveryMode.TRUST_DISKS);
+        if (mode == RecoveryMode.ACCEPT_DATA_LOSS) {
+            remainingStages.add(mode);
+        }
+    }
+
+    Cancellable start() {
+        slot.setStep(admin.collectReports(true, reports -> {
+            leaderlessIds.addAll(reports.listShardIds());
+            stageStartedAtNs = router.getLoop().getNanoTime();
+            onReports(reports);
+        }));
+        return slot;
+    }
+
+    private void onReports(StatusBuilder reports) {
+        leaderlessIds.removeIf(shardId -> reports.findLeader(shardId) != null);
+        long nowNs = router.getLoop().getNanoTime();
+        boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
+        if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
+            attemptedIds.removeAll(leaderlessIds);
+            callback.accept(List.copyOf(attemptedIds));
+            return;
+        }
+        if (isStageOver) {
+            stageStartedAtNs = nowNs;
+            RecoveryMode mode = remainingStages.remove();
+            leaderlessIds.forEach(shardId -> recoverShard(reports.listReplicas(shardId), mode));
+        }
+        slot.setStep(router.getLoop()
+                .schedule(
+                        POLL_INTERVAL_MS,
+                        TimeUnit.MILLISECONDS,
+                        () -> slot.setStep(admin.collectReports(true, this::onReports))));
+    }
+
+    private void recoverShard(List<LocatedReplica> replicas, RecoveryMode mode) {
+        // A replica without a wait reason follows a leader that only this client cannot reach.
+        if (replicas.stream().anyMatch(replica -> replica.report().waitReason() == null)) {
+            return;
+        }
+        Comparator<LocatedReplica> logOrder = Comparator.comparingLong(
+                        (LocatedReplica replica) -> replica.report().lastLogTerm())
+                .thenComparingLong(replica -> replica.report().lastLogIndex())
+                .thenComparingLong(LocatedReplica::nodeId);
+        replicas.stream()
+                .sorted(logOrder.reversed())
+                .limit(mode == RecoveryMode.TRUST_DISKS ? replicas.size() : 1)
+                .forEach(replica -> {
+                    NodeInfo node = Objects.requireNonNull(
+                                    router.getTopology().getSnapshot().getNode(replica.nodeId()))
+                            .info();
+                    attemptedIds.add(replica.report().shardId());
+                    router.callNode(
+                            node,
+                            replica.report().shardId(),
+                            new ClusterRequest.RecoverReplica(
+                                    mode, replica.report().lastLogTerm()),
+                            CALL_TIMEOUT_MS,
+                            _ -> {});
+                });
+    }
+}
