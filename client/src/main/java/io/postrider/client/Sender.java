@@ -96,7 +96,11 @@ public final class Sender {
 
     /** Completes when all earlier messages are acknowledged. After a timeout they stay buffered and are still retried. */
     public CompletableFuture<Void> flush() {
-        return services.runner().runCall("flush", options, call -> {
+        return flush(options);
+    }
+
+    public CompletableFuture<Void> flush(CallOptions callOptions) {
+        return services.runner().runCall("flush", callOptions, call -> {
             List<Channel> flushing = listUnflushedChannels();
             ChannelBarrier.awaitChannels(call, flushing, () -> reportFailures(call, flushing), () -> {});
         });
@@ -118,11 +122,15 @@ public final class Sender {
     }
 
     /** Flushes, and then releases the sender's state. After a timeout, unacknowledged messages are discarded. */
-    public synchronized CompletableFuture<Void> close() {
+    public CompletableFuture<Void> close() {
+        return close(options);
+    }
+
+    public synchronized CompletableFuture<Void> close(CallOptions callOptions) {
         closed = true;
         queue.wakeProducers();
         if (closeFuture == null) {
-            closeFuture = services.runner().runCall("close", options, call -> {
+            closeFuture = services.runner().runCall("close", callOptions, call -> {
                 List<Channel> flushing = listUnflushedChannels();
                 Runnable onFlushed = () -> {
                     Cancellable release = session.close(call::recordProgress, () -> reportFailures(call, flushing));

@@ -22,12 +22,16 @@ import java.util.concurrent.TimeUnit;
  * in the round before. A cycle that never becomes idle ends in a timeout, since repeated rounds are not progress.
  */
 final class HandledWaiter {
+    /** More consecutive rounds than this without a new mailbox are taken as a cycle, however many mailboxes there are. */
+    private static final int MAX_CHAIN_LENGTH = 256;
+
     private final Router router;
     private final SessionPool sessions;
     private final Call<List<SuspendedGroup>> call;
     private final WaitOptions options;
     private final Map<String, OperationResult.Handled> lastResults = new LinkedHashMap<>();
     private long lastDiscoveryAtNs;
+    private int roundsSinceDiscovery;
 
     HandledWaiter(Router router, SessionPool sessions, Call<List<SuspendedGroup>> call, WaitOptions options) {
         this.router = router;
@@ -56,6 +60,7 @@ final class HandledWaiter {
             OperationResult.Handled previous = lastResults.put(name, handled);
             if (previous == null) {
                 lastDiscoveryAtNs = nowNs;
+                roundsSinceDiscovery = 0;
             }
             if (options.transitive() && (previous == null || previous.nextOffset() != handled.nextOffset())) {
                 destinations.addAll(handled.destinations());
@@ -67,7 +72,8 @@ final class HandledWaiter {
             lastResults.forEach((name, handled) ->
                     handled.suspended().forEach(group -> suspended.add(new SuspendedGroup(name, group))));
             call.complete(suspended);
-        } else if (TimeUnit.NANOSECONDS.toMillis(nowNs - lastDiscoveryAtNs) > timeoutMs) {
+        } else if (roundsSinceDiscovery++ > Math.min(lastResults.size(), MAX_CHAIN_LENGTH)
+                && TimeUnit.NANOSECONDS.toMillis(nowNs - lastDiscoveryAtNs) > timeoutMs) {
             String message = "mailbox '" + destinations.iterator().next()
                     + "' still receives messages from handlers after timeoutMs " + timeoutMs;
             call.abort(new Failure(ErrorCode.TIMEOUT, message));
