@@ -1,5 +1,9 @@
 package io.postrider.protocol.client;
 
+import io.postrider.protocol.cluster.ClusterAdmin;
+import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
@@ -24,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The control operations of a cluster, on one event loop.
@@ -238,6 +243,45 @@ public class ClusterClient {
             String name = "tail-"
                     + HexFormat.of().toHexDigits(router.getLoop().getRandom().nextLong());
             openCursor(call, mailbox, new Operation.OpenSubscription(name, true));
+        });
+    }
+
+    /** Sets the controller of {@code scope} to a JavaScript object expression, or removes it if {@code source} is null. */
+    public final CompletableFuture<Void> setController(ControllerScope scope, @Nullable String source) {
+        String mailbox = scope.mailbox();
+        if (mailbox != null) {
+            return applyOperation("setController", Selector.of(mailbox), new Operation.SetController(source));
+        }
+        return runner.runCall("setController", options, call -> {
+            Arguments.checkCode(List.of(), source, getCachedLimits());
+            call.setAbortHandler(failure -> new PostriderException(failure, true));
+            call.setStep(new ClusterAdmin(router).setController(scope.site(), source, call::finish));
+        });
+    }
+
+    public final CompletableFuture<List<NodeStatus>> listNodes() {
+        return runner.runCall(
+                "listNodes", options, call -> call.setStep(new ClusterAdmin(router).listNodes(call::complete)));
+    }
+
+    public final CompletableFuture<ClusterStatus> getStatus() {
+        return runner.runCall(
+                "getStatus", options, call -> call.setStep(new ClusterAdmin(router).getStatus(call::complete)));
+    }
+
+    /** Empties and retires the nodes that match {@code target}. Progress counts replicas. */
+    public final CompletableFuture<Void> drain(Target target) {
+        return runner.runCall("drain", options, call -> {
+            call.setAbortHandler(failure -> new PostriderException(failure, true));
+            call.setStep(new ClusterAdmin(router).drain(target, new CountdownProgress(call), call::finish));
+        });
+    }
+
+    /** Revives the shards that have lost their quorum for good, and returns their ids. */
+    public final CompletableFuture<List<Integer>> recover(RecoveryMode mode) {
+        return runner.runCall("recover", options, call -> {
+            call.setAbortHandler(failure -> new PostriderException(failure, true));
+            call.setStep(new ClusterAdmin(router).recover(mode, call::complete));
         });
     }
 

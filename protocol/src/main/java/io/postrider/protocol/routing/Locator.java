@@ -164,7 +164,8 @@ public final class Locator {
                     .map(entry -> new DirectoryRequest.NewMailbox(entry.item.spec.name(), entry.item.shardId))
                     .toList();
             MailboxSpec first = entries.getFirst().item.spec;
-            return new DirectoryRequest.Create(mailboxes, first.groups(), first.controller());
+            return new DirectoryRequest.Create(
+                    loop.getRandom().nextLong(), mailboxes, first.groups(), first.controller());
         }
 
         @Override
