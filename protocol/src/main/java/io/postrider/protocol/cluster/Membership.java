@@ -2,6 +2,7 @@ package io.postrider.protocol.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The replicas of one shard.
@@ -17,5 +18,13 @@ public record Membership(int shardId, long version, List<NodeInfo> voters, List<
         List<NodeInfo> members = new ArrayList<>(voters);
         members.addAll(learners);
         return members;
+    }
+
+    public Membership mapNodes(Function<NodeInfo, NodeInfo> mapper) {
+        return new Membership(
+                shardId,
+                version,
+                voters.stream().map(mapper).toList(),
+                learners.stream().map(mapper).toList());
     }
 }

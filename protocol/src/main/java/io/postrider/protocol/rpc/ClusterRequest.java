@@ -65,8 +65,8 @@ public sealed interface ClusterRequest extends Request {
     /** From the catalog's leader to a node whose assignment has changed. */
     record Assign(Assignment assignment) implements ClusterRequest {}
 
-    /** Answered with the {@code PlanResult} that the node has. */
-    record GetCachedPlan(int shardId) implements ClusterRequest {}
+    /** Answered with the {@code PlanResult} that the node has for the addressed shard. */
+    record GetCachedPlan() implements ClusterRequest {}
 
     /** Answered with a {@code PlanResult}. */
     record GetPlan(int shardId) implements CatalogRequest {}

@@ -33,11 +33,7 @@ public sealed interface DirectoryRequest extends Request {
             long token,
             List<NewMailbox> mailboxes,
             List<GroupSpec> groups,
-            @Nullable String controller) implements DirectoryRequest {
-        public Create(List<NewMailbox> mailboxes, List<GroupSpec> groups, @Nullable String controller) {
-            this(mailboxes.hashCode(), mailboxes, groups, controller);
-        }
-    }
+            @Nullable String controller) implements DirectoryRequest {}
 
     /** Answered with a {@code Generation} above all earlier ones. */
     record AllocateGeneration() implements DirectoryRequest {}

@@ -1,0 +1,131 @@
+package io.postrider.core.catalog;
+
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** For one term of the catalog's leader, sends changed assignments to their nodes. Nodes never poll. */
+final class AssignmentPublisher {
+    private static final int MAX_CONCURRENT_CALLS = 64;
+    private static final int CALL_TIMEOUT_MS = 2000;
+    private static final int MAX_RETRY_DELAY_MS = 8000;
+    private static final int MAX_ATTEMPTS_FOR_INACTIVE_NODE = 100;
+    private static final int CONFIRMATION_DELAY_MS = 1000;
+
+    private final EventLoop loop;
+    private final Router router;
+    private final CatalogState state;
+    private final Consumer<CatalogCommand> proposer;
+    private final LongLinkedOpenHashSet queuedNodeIds = new LongLinkedOpenHashSet();
+
+    /** The nodes that are queued, being called, or waiting for a retry. */
+    private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+
+    private List<CatalogCommand.Delivery> unconfirmed = new ArrayList<>();
+    private Cancellable confirmationTimer = Cancellable.NONE;
+    private int callCount;
+
+    private static final class Attempt {
+        int failureCount;
+        boolean isDelayed;
+        Cancellable pending = Cancellable.NONE;
+    }
+
+    AssignmentPublisher(EventLoop loop, Router router, CatalogState state, Consumer<CatalogCommand> proposer) {
+        this.loop = loop;
+        this.router = router;
+        this.state = state;
+        this.proposer = proposer;
+    }
+
+    void start() {
+        state.listNodes().stream()
+                .filter(node -> !node.isDelivered())
+                .forEach(node -> enqueueNode(node.getInfo().id()));
+        sendQueued();
+    }
+
+    void stop() {
+        confirmationTimer.cancel();
+        attempts.values().forEach(attempt -> attempt.pending.cancel());
+    }
+
+    void enqueueNode(long nodeId) {
+        if (attempts.putIfAbsent(nodeId, new Attempt()) == null) {
+            queuedNodeIds.add(nodeId);
+        }
+    }
+
+    /** Ends the retry delay of a node that has shown that it is up. */
+    void resetBackoff(long nodeId) {
+        Attempt attempt = attempts.get(nodeId);
+        if (attempt != null) {
+            attempt.failureCount = 0;
+            if (attempt.isDelayed) {
+                attempt.pending.cancel();
+                retryDelivery(nodeId, attempt);
+            }
+        }
+    }
+
+    void sendQueued() {
+        while (callCount < MAX_CONCURRENT_CALLS && !queuedNodeIds.isEmpty()) {
+            long nodeId = queuedNodeIds.removeFirstLong();
+            Attempt attempt = Objects.requireNonNull(attempts.get(nodeId));
+            Assignment assignment = CatalogViews.buildAssignment(state, nodeId);
+            callCount++;
+            attempt.pending = router.callNode(
+                    assignment.entry().info(),
+                    ShardIds.CATALOG,
+                    new ClusterRequest.Assign(assignment),
+                    CALL_TIMEOUT_MS,
+                    response -> {
+                        callCount--;
+                        onResponse(nodeId, attempt, assignment.version(), response);
+                        sendQueued();
+                    });
+        }
+    }
+
+    private void onResponse(long nodeId, Attempt attempt, long sentVersion, Response response) {
+        NodeRecord node = state.getNode(nodeId);
+        if (response instanceof Failure
+                && (++attempt.failureCount < MAX_ATTEMPTS_FOR_INACTIVE_NODE || node.isActive())) {
+            long delayMs = Math.min(MAX_RETRY_DELAY_MS, 100L << Math.min(attempt.failureCount, 10));
+            attempt.isDelayed = true;
+            attempt.pending = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> retryDelivery(nodeId, attempt));
+            return;
+        }
+        attempts.remove(nodeId);
+        if (node.assignmentVersion() != sentVersion) {
+            enqueueNode(nodeId);
+            return;
+        }
+        if (unconfirmed.isEmpty()) {
+            confirmationTimer = loop.schedule(CONFIRMATION_DELAY_MS, TimeUnit.MILLISECONDS, () -> {
+                proposer.accept(new CatalogCommand.ConfirmDeliveries(unconfirmed));
+                unconfirmed = new ArrayList<>();
+            });
+        }
+        unconfirmed.add(new CatalogCommand.Delivery(nodeId, sentVersion));
+    }
+
+    private void retryDelivery(long nodeId, Attempt attempt) {
+        attempt.isDelayed = false;
+        queuedNodeIds.add(nodeId);
+        sendQueued();
+    }
+}

@@ -1,0 +1,23 @@
+package io.postrider.core.catalog;
+
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
+import java.util.List;
+
+/** A log entry of the catalog. */
+public sealed interface CatalogCommand {
+    Codec<CatalogCommand> CODEC = Codec.of(CatalogCommand.class);
+
+    /** Registers the founders and the shards that they bootstrapped. Only the first one has an effect. */
+    record Initialize(List<Topology.NodeEntry> founders, FailureDomain failureDomain) implements CatalogCommand {}
+
+    /** Applies the requests in order, and then places replicas once. */
+    record ApplyRequests(List<CatalogRequest> requests) implements CatalogCommand {}
+
+    /** Spares the next leader from sending these assignments again. */
+    record ConfirmDeliveries(List<Delivery> deliveries) implements CatalogCommand {}
+
+    record Delivery(long nodeId, long assignmentVersion) {}
+}

@@ -1,0 +1,278 @@
+package io.postrider.core.catalog;
+
+import io.postrider.core.handler.ControllerEvaluator;
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.core.log.ShardService;
+import io.postrider.core.shard.ShardContext;
+import io.postrider.protocol.cluster.ControllerSet;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of the catalog: nodes, shards and their placement, and the cluster and site controllers. */
+public final class CatalogShard implements ShardService {
+    private static final int MAX_QUEUED_UPDATES = 65_536;
+    private static final long MAX_CONTROLLER_CHARACTERS = 16 << 20;
+    private static final int MIN_LEASE_MS = 1000;
+
+    /** Lengthens leases in a large cluster, so that the catalog renews at most 400 a second. */
+    private static final int LEASE_MS_PER_NODE = 5;
+
+    /** Placement takes time in proportion to the node count, and so does the interval between batches. */
+    private static final int BATCH_INTERVAL_MICROS_PER_NODE = 100;
+
+    private final ShardContext context;
+    private final Router router;
+    private final ControllerEvaluator evaluator;
+    private final Supplier<CatalogCommand.@Nullable Initialize> initialization;
+    private CatalogState state = new CatalogState(this::onAssignmentChanged);
+    private @Nullable ReplicatedLog log;
+
+    /** Non-null exactly while this replica leads. */
+    private @Nullable AssignmentPublisher publisher;
+
+    private List<Update> queuedUpdates = new ArrayList<>();
+    private boolean isBatchPending;
+    private Cancellable batchTimer = Cancellable.NONE;
+
+    private record Update(CatalogRequest request, Runnable onApplied) {}
+
+    /** {@code initialization} supplies the first command of the catalog, or null while the founders are unknown. */
+    public CatalogShard(
+            ShardContext context,
+            Router router,
+            ControllerEvaluator evaluator,
+            Supplier<CatalogCommand.@Nullable Initialize> initialization) {
+        this.context = context;
+        this.router = router;
+        this.evaluator = evaluator;
+        this.initialization = initialization;
+    }
+
+    @Override
+    public void start(ReplicatedLog replicatedLog) {
+        log = replicatedLog;
+    }
+
+    @Override
+    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+        if (!(request instanceof CatalogRequest catalogRequest)) {
+            responder.accept(Refusals.createWrongShardFailure(request, ShardIds.CATALOG));
+            return;
+        }
+        Failure refusal = Refusals.checkRole(request, role, catalogRequest.getRequiredRole());
+        if (refusal == null && queuedUpdates.size() >= MAX_QUEUED_UPDATES) {
+            refusal = new Failure(ErrorCode.UNAVAILABLE, "the catalog has " + MAX_QUEUED_UPDATES + " queued updates");
+        }
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        switch (catalogRequest) {
+            case ClusterRequest.ReadTopology read ->
+                responder.accept(new ClusterResponse.TopologyChanges(
+                        CatalogViews.listChanges(state, read.afterVersion(), context.getLimits())));
+            case ClusterRequest.GetPlan get -> responder.accept(readPlan(get.shardId()));
+            case ClusterRequest.GetControllers get ->
+                getLog().confirmLeadership(() -> responder.accept(grantLease(get.knownVersion())));
+            case ClusterRequest.Join join ->
+                enqueueUpdate(
+                        join, () -> responder.accept(completeJoin(join.node().id())));
+            case ClusterRequest.PutController put -> putController(put, responder);
+            case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
+            case ClusterRequest.ReportMembership _, ClusterRequest.RecreateShard _ ->
+                enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
+        }
+    }
+
+    private Response readPlan(int shardId) {
+        ShardRecord shard = state.findShard(shardId);
+        return new ClusterResponse.PlanResult(
+                shard == null ? null : CatalogViews.buildPlan(state, shard), state.isAbandoned(shardId));
+    }
+
+    private Response completeJoin(long nodeId) {
+        Objects.requireNonNull(publisher).resetBackoff(nodeId);
+        return new ClusterResponse.Joined(CatalogViews.buildAssignment(state, nodeId));
+    }
+
+    private Response grantLease(long knownVersion) {
+        return new ClusterResponse.ControllerLease(
+                knownVersion == state.getControllerVersion() ? null : state.getControllers(), getLeaseMs());
+    }
+
+    /** Never decreases, because nodes are never removed. */
+    private int getLeaseMs() {
+        return Math.max(MIN_LEASE_MS, LEASE_MS_PER_NODE * state.listNodes().size());
+    }
+
+    private void putController(ClusterRequest.PutController request, Consumer<Response> responder) {
+        Failure refusal = validateController(request);
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        Runnable awaitLeases = () ->
+                context.loop().schedule(getLeaseMs(), TimeUnit.MILLISECONDS, () -> responder.accept(Response.DONE));
+        String source = request.source();
+        if (source == null) {
+            enqueueUpdate(request, awaitLeases);
+            return;
+        }
+        // A controller that does not compile would refuse everything. Calling an absent hook only compiles it.
+        AssignmentPublisher termPublisher = publisher;
+        evaluator.evaluate(List.of(new ControllerEvaluator.Call(source, "", Map.of())), reasons -> {
+            String reason = reasons.getFirst();
+            if (reason != null) {
+                responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, reason));
+            } else if (publisher == termPublisher) {
+                enqueueUpdate(request, awaitLeases);
+            }
+        });
+    }
+
+    private @Nullable Failure validateController(ClusterRequest.PutController request) {
+        Failure failure = request.site().equals(ControllerSet.CLUSTER_SCOPE)
+                ? null
+                : context.validator().validateName("site", request.site());
+        if (failure != null) {
+            return failure;
+        }
+        long characterCount = Objects.toString(request.source(), "").length();
+        for (ControllerSet.Controller other : state.getControllers().controllers()) {
+            characterCount += other.site().equals(request.site())
+                    ? 0
+                    : Objects.toString(other.source(), "").length();
+        }
+        if (request.source() != null && characterCount > MAX_CONTROLLER_CHARACTERS) {
+            return new Failure(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "cluster and site controllers would have " + characterCount + " characters; the limit is "
+                            + MAX_CONTROLLER_CHARACTERS);
+        }
+        return context.validator().validateController(request.source());
+    }
+
+    private void drainNodes(ClusterRequest.DrainNodes request, Consumer<Response> responder) {
+        List<Long> nodeIds = request.nodeIds();
+        Failure refusal = CatalogUpdater.checkDrain(state, nodeIds);
+        if (refusal != null) {
+            responder.accept(refusal);
+        } else if (nodeIds.stream().anyMatch(nodeId -> state.getNode(nodeId).isActive())) {
+            enqueueUpdate(request, () -> drainNodes(request, responder));
+        } else {
+            responder.accept(new ClusterResponse.DrainProgress(
+                    nodeIds.stream().mapToInt(state::countReplicas).sum()));
+        }
+    }
+
+    private void enqueueUpdate(CatalogRequest request, Runnable onApplied) {
+        queuedUpdates.add(new Update(request, onApplied));
+        if (!isBatchPending) {
+            scheduleBatch(0);
+        }
+    }
+
+    private void scheduleBatch(long delayMicros) {
+        isBatchPending = true;
+        batchTimer = context.loop().schedule(delayMicros, TimeUnit.MICROSECONDS, this::proposeBatch);
+    }
+
+    private void proposeBatch() {
+        if (state.listNodes().isEmpty()) {
+            CatalogCommand command = initialization.get();
+            if (command == null) {
+                scheduleBatch(TimeUnit.MILLISECONDS.toMicros(50));
+            } else {
+                proposeCommand(command, this::proposeBatch);
+            }
+            return;
+        }
+        if (queuedUpdates.isEmpty()) {
+            isBatchPending = false;
+            return;
+        }
+        List<Update> batch = queuedUpdates;
+        queuedUpdates = new ArrayList<>();
+        proposeCommand(
+                new CatalogCommand.ApplyRequests(
+                        batch.stream().map(Update::request).toList()),
+                () -> {
+                    scheduleBatch((long) BATCH_INTERVAL_MICROS_PER_NODE
+                            * state.listNodes().size());
+                    batch.forEach(update -> update.onApplied().run());
+                });
+    }
+
+    private void proposeCommand(CatalogCommand command, @Nullable Runnable onApplied) {
+        getLog().propose(CatalogCommand.CODEC.encode(command), onApplied);
+    }
+
+    private void onAssignmentChanged(long nodeId) {
+        if (publisher != null) {
+            publisher.enqueueNode(nodeId);
+        }
+    }
+
+    private ReplicatedLog getLog() {
+        return Objects.requireNonNull(log);
+    }
+
+    @Override
+    public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
+        CatalogUpdater.applyCommand(state, term, CatalogCommand.CODEC.decode(entry));
+        if (attachment instanceof Runnable onApplied) {
+            onApplied.run();
+        }
+        if (publisher != null) {
+            publisher.sendQueued();
+        }
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
+        publisher.start();
+        scheduleBatch(0);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        Objects.requireNonNull(publisher).stop();
+        publisher = null;
+        batchTimer.cancel();
+        queuedUpdates = new ArrayList<>();
+    }
+
+    @Override
+    public SnapshotSource beginSnapshot() {
+        return state.beginSnapshot(context.settings().chunkBytes());
+    }
+
+    @Override
+    public SnapshotSink beginRestore() {
+        state = new CatalogState(this::onAssignmentChanged);
+        return state.beginRestore();
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,284 @@
+package io.postrider.core.catalog;
+
+import io.postrider.core.log.RecordSnapshots;
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.ControllerSet;
+import io.postrider.protocol.cluster.ControllerSet.Controller;
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.cluster.Topology.NodeEntry;
+import io.postrider.protocol.codec.Codec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated tables of the catalog. Each change also raises the versions of the views that it affects. */
+final class CatalogState {
+    /** Up to this size every node mirrors the topology; above it, only the catalog's and the directory's replicas. */
+    static final int MAX_FULLY_MIRRORED_NODES = 64;
+
+    /** Skipped in each new term, so that versions still increase after an operator accepted the loss of entries. */
+    private static final long VERSION_GAP = 1 << 16;
+
+    private static final Codec<Part> PART_CODEC = Codec.of(Part.class);
+
+    /** In the order of joining. */
+    private final Map<Long, NodeRecord> nodes = new LinkedHashMap<>();
+
+    private final TreeMap<Integer, ShardRecord> shards = new TreeMap<>();
+    private final Map<String, Controller> controllers = new TreeMap<>();
+    private final Map<Long, Set<Integer>> shardIdsByNode = new HashMap<>();
+    private final Set<Integer> abandonedShardIds = new TreeSet<>();
+    private final LongConsumer assignmentListener;
+    private FailureDomain failureDomain = FailureDomain.MACHINE;
+    private long term;
+    private long version;
+    private long topologyVersion;
+    private long controllerVersion;
+    private int nextShardId = ShardIds.FIRST_DATA_SHARD;
+
+    sealed interface Part permits Header, ControllerPart, NodeRecord, ShardRecord {}
+
+    record Header(
+            FailureDomain failureDomain,
+            long term,
+            long version,
+            long topologyVersion,
+            int nextShardId,
+            List<Integer> abandonedShardIds)
+            implements Part {}
+
+    record ControllerPart(Controller controller) implements Part {}
+
+    /** {@code assignmentListener} receives the id of each node whose assignment changes, in the middle of a command. */
+    CatalogState(LongConsumer assignmentListener) {
+        this.assignmentListener = assignmentListener;
+    }
+
+    void beginCommand(long entryTerm) {
+        version += term == 0 || term == entryTerm ? 1 : VERSION_GAP;
+        term = entryTerm;
+    }
+
+    void finishCommand() {
+        if (topologyVersion != version) {
+            return;
+        }
+        if (nodes.size() <= MAX_FULLY_MIRRORED_NODES) {
+            invalidateAllAssignments();
+        } else {
+            listSystemShards().forEach(shard -> shard.listAssignedNodes().forEach(this::invalidateAssignment));
+        }
+    }
+
+    boolean isMirror(long nodeId) {
+        return nodes.size() <= MAX_FULLY_MIRRORED_NODES
+                || listAssignedShards(nodeId).stream().anyMatch(shard -> !ShardIds.isDataShard(shard.shardId()));
+    }
+
+    FailureDomain getFailureDomain() {
+        return failureDomain;
+    }
+
+    void setFailureDomain(FailureDomain domain) {
+        failureDomain = domain;
+    }
+
+    long getTopologyVersion() {
+        return topologyVersion;
+    }
+
+    long getControllerVersion() {
+        return controllerVersion;
+    }
+
+    Collection<NodeRecord> listNodes() {
+        return nodes.values();
+    }
+
+    @Nullable
+    NodeRecord findNode(long nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    NodeRecord getNode(long nodeId) {
+        return Objects.requireNonNull(nodes.get(nodeId));
+    }
+
+    List<NodeInfo> resolveNodes(List<Long> nodeIds) {
+        return nodeIds.stream().map(nodeId -> getNode(nodeId).getInfo()).toList();
+    }
+
+    void putNode(NodeEntry entry) {
+        long nodeId = entry.info().id();
+        nodes.put(nodeId, new NodeRecord(entry, version, version, false));
+        topologyVersion = version;
+        assignmentListener.accept(nodeId);
+        // Plans and memberships contain the node's address and state.
+        for (ShardRecord shard : listAssignedShards(nodeId)) {
+            replaceShard(new ShardRecord(shard.shardId(), shard.members(), shard.goal(), version, version));
+        }
+    }
+
+    void confirmDelivery(long nodeId, long assignmentVersion) {
+        NodeRecord node = getNode(nodeId);
+        if (node.assignmentVersion() == assignmentVersion) {
+            nodes.put(nodeId, new NodeRecord(node.entry(), node.entryVersion(), assignmentVersion, true));
+        }
+    }
+
+    Collection<ShardRecord> listShards() {
+        return shards.values();
+    }
+
+    List<ShardRecord> listSystemShards() {
+        return List.copyOf(shards.headMap(ShardIds.FIRST_DATA_SHARD).values());
+    }
+
+    List<ShardRecord> listDataShards() {
+        return List.copyOf(shards.tailMap(ShardIds.FIRST_DATA_SHARD).values());
+    }
+
+    List<ShardRecord> listAssignedShards(long nodeId) {
+        return shardIdsByNode.getOrDefault(nodeId, Set.of()).stream()
+                .map(shardId -> Objects.requireNonNull(shards.get(shardId)))
+                .toList();
+    }
+
+    int countReplicas(long nodeId) {
+        return (int) listAssignedShards(nodeId).stream()
+                .filter(shard -> shard.members().listIds().contains(nodeId))
+                .count();
+    }
+
+    @Nullable
+    ShardRecord findShard(int shardId) {
+        return shards.get(shardId);
+    }
+
+    int allocateShardId() {
+        return nextShardId++;
+    }
+
+    /** Does nothing if the shard already has these values. */
+    void putShard(int shardId, ShardRecord.Members members, ShardRecord.Goal goal) {
+        ShardRecord previous = shards.get(shardId);
+        long entryVersion = version;
+        if (previous != null && previous.members().equals(members)) {
+            if (previous.goal().equals(goal)) {
+                return;
+            }
+            entryVersion = previous.goal().ownerId() == goal.ownerId() ? previous.entryVersion() : version;
+        } else if (shardId == ShardIds.CATALOG && members.learnerIds().isEmpty()) {
+            // A node must learn of new catalog replicas before all those that it knows are gone.
+            invalidateAllAssignments();
+        }
+        ShardRecord shard = new ShardRecord(shardId, members, goal, version, entryVersion);
+        replaceShard(shard);
+        if (shard.isInTopology()) {
+            topologyVersion = Math.max(topologyVersion, entryVersion);
+        }
+    }
+
+    void abandonShard(int shardId) {
+        removeShard(shardId);
+        abandonedShardIds.add(shardId);
+    }
+
+    boolean isAbandoned(int shardId) {
+        return abandonedShardIds.contains(shardId);
+    }
+
+    private void removeShard(int shardId) {
+        ShardRecord shard = shards.remove(shardId);
+        if (shard != null) {
+            for (long nodeId : shard.listAssignedNodes()) {
+                Objects.requireNonNull(shardIdsByNode.get(nodeId)).remove(shardId);
+                invalidateAssignment(nodeId);
+            }
+        }
+    }
+
+    private void replaceShard(ShardRecord shard) {
+        removeShard(shard.shardId());
+        insertShard(shard);
+        shard.listAssignedNodes().forEach(this::invalidateAssignment);
+    }
+
+    private void insertShard(ShardRecord shard) {
+        shards.put(shard.shardId(), shard);
+        for (long nodeId : shard.listAssignedNodes()) {
+            shardIdsByNode.computeIfAbsent(nodeId, _ -> new TreeSet<>()).add(shard.shardId());
+        }
+    }
+
+    ControllerSet getControllers() {
+        return new ControllerSet(controllerVersion, List.copyOf(controllers.values()));
+    }
+
+    void putController(String site, @Nullable String source, long baseVersion) {
+        Controller current = controllers.get(site);
+        if (current == null || current.version() <= baseVersion) {
+            controllers.put(site, new Controller(site, source, version));
+            controllerVersion = version;
+            invalidateAllAssignments();
+        }
+    }
+
+    private void invalidateAllAssignments() {
+        nodes.keySet().forEach(this::invalidateAssignment);
+    }
+
+    private void invalidateAssignment(long nodeId) {
+        NodeRecord node = getNode(nodeId);
+        // A node that has left needs only the assignment that tells it so.
+        boolean hasLeft = !node.isActive() && node.entry().state() != Topology.NodeState.DRAINING;
+        if (node.assignmentVersion() != version && !hasLeft) {
+            nodes.put(nodeId, new NodeRecord(node.entry(), node.entryVersion(), version, false));
+            assignmentListener.accept(nodeId);
+        }
+    }
+
+    StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
+        List<Part> parts = new ArrayList<>();
+        parts.add(
+                new Header(failureDomain, term, version, topologyVersion, nextShardId, List.copyOf(abandonedShardIds)));
+        controllers.values().forEach(controller -> parts.add(new ControllerPart(controller)));
+        parts.addAll(nodes.values());
+        parts.addAll(shards.values());
+        return RecordSnapshots.createSource(PART_CODEC, parts.iterator(), chunkBytes, () -> {});
+    }
+
+    /** Call it on an empty state. */
+    StateMachine.SnapshotSink beginRestore() {
+        return RecordSnapshots.createSink(PART_CODEC, part -> {
+            switch (part) {
+                case NodeRecord node -> nodes.put(node.getInfo().id(), node);
+                case ShardRecord shard -> insertShard(shard);
+                case ControllerPart(Controller controller) -> {
+                    controllers.put(controller.site(), controller);
+                    controllerVersion = Math.max(controllerVersion, controller.version());
+                }
+                case Header header -> {
+                    failureDomain = header.failureDomain();
+                    term = header.term();
+                    version = header.version();
+                    topologyVersion = header.topologyVersion();
+                    nextShardId = header.nextShardId();
+                    abandonedShardIds.addAll(header.abandonedShardIds());
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,185 @@
+package io.postrider.core.catalog;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology.NodeEntry;
+import io.postrider.protocol.cluster.Topology.NodeState;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Failure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one command to the catalog. */
+final class CatalogUpdater {
+    private final CatalogState state;
+    private final ShardAllocator allocator;
+    private final Map<String, List<Long>> nodeIdsByHost = new HashMap<>();
+    private boolean needsPlacement;
+
+    private CatalogUpdater(CatalogState state) {
+        this.state = state;
+        allocator = new ShardAllocator(state);
+    }
+
+    static void applyCommand(CatalogState state, long term, CatalogCommand command) {
+        state.beginCommand(term);
+        CatalogUpdater updater = new CatalogUpdater(state);
+        switch (command) {
+            case CatalogCommand.Initialize initialization -> updater.initializeCatalog(initialization);
+            case CatalogCommand.ApplyRequests batch -> batch.requests().forEach(updater::applyRequest);
+            case CatalogCommand.ConfirmDeliveries confirmation ->
+                confirmation
+                        .deliveries()
+                        .forEach(delivery -> state.confirmDelivery(delivery.nodeId(), delivery.assignmentVersion()));
+        }
+        if (updater.needsPlacement) {
+            updater.allocator.placeShards();
+        }
+        state.finishCommand();
+    }
+
+    /** Returns null if the active nodes other than {@code nodeIds} can hold three replicas of a shard. */
+    static @Nullable Failure checkDrain(CatalogState state, List<Long> nodeIds) {
+        for (long nodeId : nodeIds) {
+            if (state.findNode(nodeId) == null) {
+                return new Failure(ErrorCode.INVALID_ARGUMENT, "the catalog has no node with id " + nodeId);
+            }
+        }
+        Set<Long> drainedIds = new HashSet<>(nodeIds);
+        List<NodeInfo> remaining = state.listNodes().stream()
+                .filter(node ->
+                        node.isActive() && !drainedIds.contains(node.getInfo().id()))
+                .map(NodeRecord::getInfo)
+                .toList();
+        int domainCount = state.getFailureDomain().selectIndependent(remaining).size();
+        if (domainCount == Membership.REPLICA_COUNT) {
+            return null;
+        }
+        String unit = state.getFailureDomain().name().toLowerCase(Locale.ROOT);
+        return new Failure(
+                ErrorCode.INVALID_ARGUMENT,
+                "draining would leave " + domainCount + " of the " + Membership.REPLICA_COUNT + " " + unit
+                        + "s that a shard needs; add a " + unit + " first");
+    }
+
+    private void initializeCatalog(CatalogCommand.Initialize initialization) {
+        if (!state.listNodes().isEmpty()) {
+            return;
+        }
+        state.setFailureDomain(initialization.failureDomain());
+        initialization.founders().forEach(state::putNode);
+        List<Long> founderIds = initialization.founders().stream()
+                .map(founder -> founder.info().id())
+                .toList();
+        for (int shardId = 0; shardId < ShardIds.FIRST_DATA_SHARD; shardId++) {
+            state.putShard(
+                    shardId,
+                    ShardRecord.Members.createInitial(founderIds),
+                    new ShardRecord.Goal(founderIds.getFirst(), founderIds, List.of()));
+        }
+        needsPlacement = true;
+    }
+
+    private void applyRequest(ClusterRequest.CatalogRequest request) {
+        switch (request) {
+            case ClusterRequest.Join join -> joinNode(join);
+            case ClusterRequest.ReportMembership report -> updateMembership(report.membership());
+            case ClusterRequest.RecreateShard recreation ->
+                needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
+            case ClusterRequest.PutController put -> state.putController(put.site(), put.source(), put.baseVersion());
+            case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
+            case ClusterRequest.GetPlan _, ClusterRequest.ReadTopology _, ClusterRequest.GetControllers _ -> {}
+        }
+    }
+
+    private void joinNode(ClusterRequest.Join join) {
+        NodeRecord previous = state.findNode(join.node().id());
+        if (previous != null && previous.entryVersion() != join.entryVersion()) {
+            return;
+        }
+        NodeState nodeState = previous == null || previous.entry().state() == NodeState.REPLACED
+                ? NodeState.ACTIVE
+                : previous.entry().state();
+        NodeEntry entry = new NodeEntry(join.node(), nodeState, join.process());
+        if (previous != null && previous.entry().equals(entry)) {
+            return;
+        }
+        if (previous == null
+                || previous.entry().state() != nodeState
+                || !previous.getInfo().equals(join.node())) {
+            replacePredecessors(entry, previous == null);
+            needsPlacement = true;
+        }
+        state.putNode(entry);
+    }
+
+    /** A wrong guess costs only time, because a replaced node that still runs joins again. */
+    private void replacePredecessors(NodeEntry entry, boolean isNew) {
+        if (nodeIdsByHost.isEmpty()) {
+            state.listNodes()
+                    .forEach(node ->
+                            getNodeIdsAtHost(node.getInfo()).add(node.getInfo().id()));
+        }
+        NodeInfo info = entry.info();
+        List<Long> nodeIds = getNodeIdsAtHost(info);
+        for (long nodeId : nodeIds) {
+            NodeRecord other = state.getNode(nodeId);
+            boolean hasSameDirectory = other.getInfo().machine().equals(info.machine())
+                    && other.entry()
+                            .process()
+                            .dataDirectory()
+                            .equals(entry.process().dataDirectory());
+            if (nodeId != info.id()
+                    && other.isActive()
+                    && (other.getInfo().port() == info.port() || (isNew && hasSameDirectory))) {
+                setNodeState(nodeId, NodeState.REPLACED);
+            }
+        }
+        nodeIds.add(info.id());
+    }
+
+    private List<Long> getNodeIdsAtHost(NodeInfo node) {
+        return nodeIdsByHost.computeIfAbsent(node.host(), _ -> new ArrayList<>());
+    }
+
+    private void updateMembership(Membership membership) {
+        ShardRecord shard = state.findShard(membership.shardId());
+        ShardRecord.Members members = new ShardRecord.Members(
+                membership.version(),
+                NodeInfo.listIds(membership.voters()),
+                NodeInfo.listIds(membership.learners()),
+                true);
+        if (shard == null
+                || shard.members().version() > members.version()
+                || members.listIds().stream().anyMatch(nodeId -> state.findNode(nodeId) == null)) {
+            return;
+        }
+        state.putShard(shard.shardId(), members, shard.goal());
+        shard.members().listIds().forEach(allocator::retireIfDrained);
+    }
+
+    private void drainNodes(List<Long> nodeIds) {
+        if (checkDrain(state, nodeIds) != null) {
+            return;
+        }
+        for (long nodeId : nodeIds) {
+            if (state.getNode(nodeId).isActive()) {
+                setNodeState(nodeId, NodeState.DRAINING);
+                allocator.retireIfDrained(nodeId);
+                needsPlacement = true;
+            }
+        }
+    }
+
+    private void setNodeState(long nodeId, NodeState nodeState) {
+        state.putNode(state.getNode(nodeId).entry().withState(nodeState));
+    }
+}

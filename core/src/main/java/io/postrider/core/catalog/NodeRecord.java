@@ -1,0 +1,22 @@
+package io.postrider.core.catalog;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.Topology;
+
+/**
+ * A node in the catalog.
+ *
+ * @param entryVersion the catalog version at which {@code entry} last changed
+ * @param assignmentVersion the catalog version at which the node's assignment last changed
+ * @param isDelivered whether the node has received that assignment
+ */
+record NodeRecord(Topology.NodeEntry entry, long entryVersion, long assignmentVersion, boolean isDelivered)
+        implements CatalogState.Part {
+    NodeInfo getInfo() {
+        return entry.info();
+    }
+
+    boolean isActive() {
+        return entry.state() == Topology.NodeState.ACTIVE;
+    }
+}

@@ -1,0 +1,157 @@
+package io.postrider.core.catalog;
+
+import io.postrider.core.catalog.ShardRecord.Goal;
+import io.postrider.core.catalog.ShardRecord.Members;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.Topology;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives every active node one data shard per event loop, and every shard its desired replicas.
+ *
+ * <p>An established shard is never deleted, because stale routes and unfinished moves may name it. When its owner is
+ * drained or replaced, it is an orphan: it runs on the nearest nodes until a new node of the same site adopts it.
+ */
+final class ShardAllocator {
+    private static final int SPARE_COUNT = 3;
+
+    private final CatalogState state;
+
+    ShardAllocator(CatalogState state) {
+        this.state = state;
+    }
+
+    void placeShards() {
+        PlacementRing ring = new PlacementRing(
+                state.listNodes().stream().map(NodeRecord::entry).toList(), state.getFailureDomain());
+        Map<Long, BitSet> usedLoopsByNode = new HashMap<>();
+        Map<String, List<ShardRecord>> orphansBySite = new HashMap<>();
+        for (ShardRecord shard : state.listDataShards()) {
+            NodeRecord owner = state.getNode(shard.goal().ownerId());
+            NodeInfo info = owner.getInfo();
+            if (owner.isActive()) {
+                usedLoopsByNode.computeIfAbsent(info.id(), _ -> new BitSet()).set(info.getLoopIndex(shard.shardId()));
+            } else if (shard.members().isEstablished()) {
+                orphansBySite
+                        .computeIfAbsent(info.site(), _ -> new ArrayList<>())
+                        .add(shard);
+            } else {
+                abandonShard(shard);
+                continue;
+            }
+            state.putShard(shard.shardId(), shard.members(), computeGoal(ring, owner, shard.shardId()));
+        }
+        List<NodeRecord> activeNodes =
+                state.listNodes().stream().filter(NodeRecord::isActive).toList();
+        for (NodeRecord node : activeNodes) {
+            BitSet usedLoops = usedLoopsByNode.computeIfAbsent(node.getInfo().id(), _ -> new BitSet());
+            if (usedLoops.cardinality() < node.getInfo().loopCount()) {
+                adoptOrphans(
+                        ring,
+                        node,
+                        usedLoops,
+                        orphansBySite.getOrDefault(node.getInfo().site(), new ArrayList<>()));
+                createShards(computeGoal(ring, node, 0), node.getInfo(), usedLoops);
+            }
+        }
+        placeSystemShards(ring, activeNodes.stream().map(NodeRecord::getInfo).toList());
+    }
+
+    /** Returns whether the shard was replaced by a new one. */
+    boolean recreateShard(int shardId, List<Long> followerIds) {
+        ShardRecord shard = state.findShard(shardId);
+        if (shard == null
+                || shard.isInTopology()
+                || followerIds.stream().map(state::findNode).anyMatch(node -> node == null || !node.isActive())) {
+            return false;
+        }
+        NodeInfo owner = state.getNode(shard.goal().ownerId()).getInfo();
+        List<Long> voterIds = new ArrayList<>(followerIds);
+        voterIds.addFirst(owner.id());
+        int newShardId = state.allocateShardId();
+        while (owner.getLoopIndex(newShardId) != owner.getLoopIndex(shardId)) {
+            newShardId = state.allocateShardId();
+        }
+        state.putShard(newShardId, Members.createInitial(voterIds), shard.goal());
+        abandonShard(shard);
+        return true;
+    }
+
+    void retireIfDrained(long nodeId) {
+        Topology.NodeEntry entry = state.getNode(nodeId).entry();
+        if (entry.state() == Topology.NodeState.DRAINING && state.countReplicas(nodeId) == 0) {
+            state.putNode(entry.withState(Topology.NodeState.RETIRED));
+        }
+    }
+
+    private void abandonShard(ShardRecord shard) {
+        state.abandonShard(shard.shardId());
+        shard.members().listIds().forEach(this::retireIfDrained);
+    }
+
+    private void adoptOrphans(PlacementRing ring, NodeRecord node, BitSet usedLoops, List<ShardRecord> orphans) {
+        NodeInfo info = node.getInfo();
+        orphans.sort(Comparator.comparing(shard ->
+                !state.getNode(shard.goal().ownerId()).getInfo().machine().equals(info.machine())));
+        for (Iterator<ShardRecord> iterator = orphans.iterator(); iterator.hasNext(); ) {
+            ShardRecord shard = iterator.next();
+            if (!usedLoops.get(info.getLoopIndex(shard.shardId()))) {
+                usedLoops.set(info.getLoopIndex(shard.shardId()));
+                state.putShard(shard.shardId(), shard.members(), computeGoal(ring, node, shard.shardId()));
+                iterator.remove();
+            }
+        }
+    }
+
+    private void createShards(Goal goal, NodeInfo owner, BitSet usedLoops) {
+        while (goal.desiredIds().size() == Membership.REPLICA_COUNT && usedLoops.cardinality() < owner.loopCount()) {
+            int shardId = state.allocateShardId();
+            if (!usedLoops.get(owner.getLoopIndex(shardId))) {
+                usedLoops.set(owner.getLoopIndex(shardId));
+                state.putShard(shardId, Members.createInitial(goal.desiredIds()), goal);
+            }
+        }
+    }
+
+    private static Goal computeGoal(PlacementRing ring, NodeRecord owner, int shardId) {
+        NodeInfo info = owner.getInfo();
+        List<Long> nodeIds = NodeInfo.listIds(ring.selectNearest(
+                info, owner.isActive() ? List.of(info) : List.of(), Membership.REPLICA_COUNT + SPARE_COUNT));
+        int voterCount = Math.min(Membership.REPLICA_COUNT, nodeIds.size());
+        List<Long> desiredIds = new ArrayList<>(nodeIds.subList(0, voterCount));
+        if (!owner.isActive()) {
+            // Spreads the leadership of one node's orphans over its neighbours.
+            Collections.rotate(desiredIds, shardId);
+        }
+        return new Goal(info.id(), desiredIds, List.copyOf(nodeIds.subList(voterCount, nodeIds.size())));
+    }
+
+    private void placeSystemShards(PlacementRing ring, List<NodeInfo> activeNodes) {
+        List<ShardRecord> shards = state.listSystemShards();
+        List<List<NodeInfo>> replicaSets = new ArrayList<>();
+        for (ShardRecord shard : shards) {
+            List<NodeInfo> replicas =
+                    new ArrayList<>(state.resolveNodes(shard.goal().desiredIds()));
+            replicas.removeIf(node -> !state.getNode(node.id()).isActive());
+            replicaSets.add(replicas);
+        }
+        new SystemPlacement(activeNodes, state.getFailureDomain()).spreadReplicas(replicaSets);
+        for (ShardRecord shard : shards) {
+            List<NodeInfo> desired = replicaSets.get(shard.shardId());
+            List<NodeInfo> nearest = ring.selectNearest(desired.getFirst(), desired, desired.size() + SPARE_COUNT);
+            List<Long> spareIds = NodeInfo.listIds(nearest.subList(desired.size(), nearest.size()));
+            state.putShard(
+                    shard.shardId(),
+                    shard.members(),
+                    new Goal(desired.getFirst().id(), NodeInfo.listIds(desired), spareIds));
+        }
+    }
+}

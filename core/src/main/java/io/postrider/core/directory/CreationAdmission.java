@@ -1,0 +1,136 @@
+package io.postrider.core.directory;
+
+import io.postrider.core.handler.CodePreparation;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.Interner;
+import io.postrider.core.policy.PolicyService;
+import io.postrider.core.shard.ShardContext;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.routing.TopologySnapshot;
+import io.postrider.protocol.routing.TopologySource;
+import io.postrider.protocol.rpc.DirectoryRequest.Create;
+import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
+import io.postrider.protocol.rpc.Failure;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks creations before they are logged, because a data shard cannot refuse an installation. */
+final class CreationAdmission {
+    private final ShardContext context;
+    private final TopologySource topology;
+
+    /** Receives, for each mailbox of the request, null or the reason for its refusal. */
+    interface Callback {
+        void onChecked(@Nullable Failure[] failures);
+    }
+
+    CreationAdmission(ShardContext context, TopologySource topology) {
+        this.context = context;
+        this.topology = topology;
+    }
+
+    void checkRequest(Create request, Callback callback) {
+        Failure failure = context.validator().validateGroups(request.groups());
+        if (failure == null) {
+            failure = context.validator().validateController(request.controller());
+        }
+        if (failure != null) {
+            refuseRequest(request, failure, callback);
+        } else if (request.mailboxes().stream().allMatch(mailbox -> findOwner(mailbox.shardId()) != null)) {
+            prepareGroups(request, callback);
+        } else {
+            topology.refresh(() -> prepareGroups(request, callback));
+        }
+    }
+
+    private void prepareGroups(Create request, Callback callback) {
+        Interner interner = new Interner();
+        List<GroupDefinition> definitions = request.groups().stream()
+                .map(group -> interner.define(group, null, context.getLimits()))
+                .toList();
+        CodePreparation.prepareGroups(context.engine(), definitions, Slice.EMPTY, failure -> {
+            if (failure == null) {
+                checkMailboxes(request, callback);
+            } else {
+                refuseRequest(request, failure, callback);
+            }
+        });
+    }
+
+    private void checkMailboxes(Create request, Callback callback) {
+        @Nullable Failure[] failures = new Failure[request.mailboxes().size()];
+        List<PolicyService.Check> checks = new ArrayList<>();
+        IntArrayList checkedIndexes = new IntArrayList();
+        for (int index = 0; index < failures.length; index++) {
+            NewMailbox mailbox = request.mailboxes().get(index);
+            NodeInfo owner = findOwner(mailbox.shardId());
+            failures[index] = owner == null
+                    ? createUnknownShardFailure(mailbox.shardId())
+                    : context.validator().validateMailboxName(mailbox.name());
+            if (owner != null && failures[index] == null) {
+                checkedIndexes.add(index);
+                addChecks(request, mailbox.name(), owner, checks);
+            }
+        }
+        int checksPerMailbox = 1 + request.groups().size();
+        context.policy().check(checks, reasons -> {
+            for (int checkIndex = 0; checkIndex < reasons.size(); checkIndex++) {
+                String reason = reasons.get(checkIndex);
+                int index = checkedIndexes.getInt(checkIndex / checksPerMailbox);
+                if (reason != null && failures[index] == null) {
+                    failures[index] = new Failure(ErrorCode.VETOED, reason);
+                }
+            }
+            callback.onChecked(failures);
+        });
+    }
+
+    private static void addChecks(Create request, String name, NodeInfo owner, List<PolicyService.Check> checks) {
+        checks.add(new PolicyService.Check(
+                "allowCreate",
+                owner.site(),
+                request.controller(),
+                () -> Map.of("mailbox", name, "location", PolicyService.describeLocation(owner))));
+        for (GroupSpec group : request.groups()) {
+            checks.add(new PolicyService.Check(
+                    "allowAttach",
+                    owner.site(),
+                    request.controller(),
+                    () -> Map.of(
+                            "mailbox",
+                            name,
+                            "group",
+                            group.name(),
+                            "location",
+                            PolicyService.describeLocation(owner))));
+        }
+    }
+
+    private @Nullable NodeInfo findOwner(int shardId) {
+        TopologySnapshot snapshot = topology.getSnapshot();
+        Topology.ShardEntry shard = ShardIds.isDataShard(shardId) ? snapshot.getShard(shardId) : null;
+        Topology.NodeEntry owner = shard == null ? null : snapshot.getNode(shard.preferredLeaderId());
+        return owner == null ? null : owner.info();
+    }
+
+    private static Failure createUnknownShardFailure(int shardId) {
+        // The cached topology may be behind the client's.
+        ErrorCode code = ShardIds.isDataShard(shardId) ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT;
+        return new Failure(code, "shard " + shardId + " is not a known data shard");
+    }
+
+    private static void refuseRequest(Create request, Failure failure, Callback callback) {
+        @Nullable Failure[] failures = new Failure[request.mailboxes().size()];
+        Arrays.fill(failures, failure);
+        callback.onChecked(failures);
+    }
+}

@@ -1,0 +1,228 @@
+package io.postrider.core.directory;
+
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.core.log.ShardService;
+import io.postrider.core.shard.ShardContext;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.routing.TopologySource;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a partition of the directory, which maps mailbox names to locations. */
+public final class DirectoryShard implements ShardService {
+    /** Bounds the time for which one request occupies the event loop. */
+    static final int MAX_REQUEST_NAMES = 100_000;
+
+    private static final long MAX_PENDING_BYTES = 64 << 20;
+    private static final int MAX_GENERATION_WAITERS = 100_000;
+
+    private final ShardContext context;
+    private final CreationAdmission admission;
+    private DirectoryState state;
+    private @Nullable ReplicatedLog log;
+
+    /** Non-null exactly while this replica leads. */
+    private @Nullable Installer installer;
+
+    private int generationWaiterCount;
+
+    public DirectoryShard(ShardContext context, TopologySource topology) {
+        this.context = context;
+        admission = new CreationAdmission(context, topology);
+        state = new DirectoryState(context.shardId());
+    }
+
+    @Override
+    public void start(ReplicatedLog replicatedLog) {
+        log = replicatedLog;
+    }
+
+    @Override
+    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+        if (!(request instanceof DirectoryRequest directoryRequest)) {
+            responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
+            return;
+        }
+        Failure refusal = Refusals.checkRole(request, role, directoryRequest.getRequiredRole());
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        switch (directoryRequest) {
+            case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names(), responder);
+            case DirectoryRequest.ListNames list ->
+                getLog().confirmLeadership(() ->
+                        responder.accept(state.getNames().listNames(new Glob(list.glob()), list.afterName())));
+            case DirectoryRequest.Create create -> createMailboxes(create, responder);
+            case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
+            case DirectoryRequest.UpdateLocations update ->
+                proposeCommand(
+                        new DirectoryCommand.ChangeLocations(update.moved(), update.deleted()),
+                        () -> responder.accept(Response.DONE));
+        }
+    }
+
+    private void lookUpNames(List<String> names, Consumer<Response> responder) {
+        Failure refusal = checkNames(names);
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Locations(
+                names.stream().map(this::lookUpName).toList())));
+    }
+
+    private NameResult lookUpName(String name) {
+        MailboxLocation location = state.getNames().getLocation(name);
+        if (location != null) {
+            return new NameResult(location, null);
+        }
+        return new NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"));
+    }
+
+    private void allocateGeneration(Consumer<Response> responder) {
+        if (generationWaiterCount == MAX_GENERATION_WAITERS) {
+            responder.accept(createOverloadFailure());
+            return;
+        }
+        generationWaiterCount++;
+        proposeCommand(new DirectoryCommand.IncrementGeneration(), () -> {
+            generationWaiterCount--;
+            responder.accept(new DirectoryResponse.Generation(state.getGeneration()));
+        });
+    }
+
+    private void createMailboxes(DirectoryRequest.Create request, Consumer<Response> responder) {
+        Failure refusal = checkNames(request.mailboxes().stream()
+                .map(DirectoryRequest.NewMailbox::name)
+                .toList());
+        if (refusal != null) {
+            responder.accept(refusal);
+        } else if (getLog().isDiskFull()) {
+            responder.accept(
+                    new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full"));
+        } else if (getLog().getPendingBytes() > MAX_PENDING_BYTES) {
+            responder.accept(createOverloadFailure());
+        } else {
+            Installer termInstaller = Objects.requireNonNull(installer);
+            admission.checkRequest(request, failures -> {
+                if (installer == termInstaller) {
+                    reserveNames(request, failures, termInstaller, responder);
+                }
+            });
+        }
+    }
+
+    private void reserveNames(
+            DirectoryRequest.Create request,
+            @Nullable Failure[] failures,
+            Installer termInstaller,
+            Consumer<Response> responder) {
+        List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
+        // A retry for which the controllers admit other names is not a duplicate.
+        long token = request.token();
+        for (int index = 0; index < failures.length; index++) {
+            DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
+            if (failures[index] == null) {
+                failures[index] = termInstaller.checkCapacity(mailbox.shardId());
+            }
+            if (failures[index] == null) {
+                admitted.add(mailbox);
+                token = token * 0x9e3779b97f4a7c15L + index + 1;
+            }
+        }
+        Runnable respond = () -> {
+            List<NameResult> results = new ArrayList<>(failures.length);
+            for (int index = 0; index < failures.length; index++) {
+                MailboxLocation location = state.getNames()
+                        .getLocation(request.mailboxes().get(index).name());
+                results.add(new NameResult(location, location == null ? failures[index] : null));
+            }
+            termInstaller.respondWhenInstalled(results, responder);
+        };
+        if (admitted.isEmpty()) {
+            getLog().confirmLeadership(respond);
+        } else {
+            proposeCommand(
+                    new DirectoryCommand.ReserveNames(token, admitted, request.groups(), request.controller()),
+                    respond);
+        }
+    }
+
+    private @Nullable Failure checkNames(List<String> names) {
+        if (names.size() > MAX_REQUEST_NAMES) {
+            return new Failure(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the request has " + names.size() + " names; the limit is " + MAX_REQUEST_NAMES);
+        }
+        for (String name : names) {
+            if (ShardIds.getDirectoryShard(name) != context.shardId()) {
+                return new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "name '" + name + "' does not belong to directory shard " + context.shardId());
+            }
+        }
+        return null;
+    }
+
+    private Failure createOverloadFailure() {
+        return new Failure(ErrorCode.UNAVAILABLE, "directory shard " + context.shardId() + " is overloaded");
+    }
+
+    private void proposeCommand(DirectoryCommand command, Runnable onApplied) {
+        getLog().propose(DirectoryCommand.CODEC.encode(command), onApplied);
+    }
+
+    private ReplicatedLog getLog() {
+        return Objects.requireNonNull(log);
+    }
+
+    @Override
+    public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
+        state.applyCommand(term, DirectoryCommand.CODEC.decode(entry));
+        if (attachment instanceof Runnable onApplied) {
+            onApplied.run();
+        }
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        generationWaiterCount = 0;
+        installer = new Installer(context, state, this::proposeCommand);
+        installer.start();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        Objects.requireNonNull(installer).stop();
+        installer = null;
+    }
+
+    @Override
+    public SnapshotSource beginSnapshot() {
+        return state.beginSnapshot(context.settings().chunkBytes());
+    }
+
+    @Override
+    public SnapshotSink beginRestore() {
+        state = new DirectoryState(context.shardId());
+        return state.beginRestore();
+    }
+
+    @Override
+    public void close() {}
+}

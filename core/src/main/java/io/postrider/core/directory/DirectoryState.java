@@ -1,0 +1,170 @@
+package io.postrider.core.directory;
+
+import io.postrider.core.log.RecordSnapshots;
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DataRequest.Installation;
+import io.postrider.protocol.rpc.DataRequest.NamedId;
+import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
+import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The replicated state of a directory shard. */
+final class DirectoryState {
+    static final long INITIAL_EPOCH = 1;
+
+    /** Skipped in each new term, so that ids stay unique after an operator accepted the loss of the end of the log. */
+    private static final long COUNTER_GAP = 1 << 20;
+
+    private static final int MAX_TOKEN_COUNT = 16_384;
+    private static final Codec<Part> PART_CODEC = Codec.of(Part.class);
+
+    private final int shardId;
+    private final NameTable names = new NameTable();
+    private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
+    private final LongLinkedOpenHashSet recentTokens = new LongLinkedOpenHashSet();
+    private long term;
+    private long counter;
+
+    sealed interface Part {}
+
+    record Header(long term, long counter, List<Long> recentTokens) implements Part {}
+
+    record Unconfirmed(int shardId, Installation installation) implements Part {}
+
+    record Name(NamedLocation entry) implements Part {}
+
+    DirectoryState(int shardId) {
+        this.shardId = shardId;
+    }
+
+    NameTable getNames() {
+        return names;
+    }
+
+    /** Returns the result of an {@code IncrementGeneration} command that has just been applied. */
+    long getGeneration() {
+        return counter;
+    }
+
+    Set<Integer> listUnconfirmedShards() {
+        return unconfirmedByShard.keySet();
+    }
+
+    /** Returns the creations that {@code dataShardId} has not confirmed, in id order. */
+    Collection<Installation> getUnconfirmed(int dataShardId) {
+        ArrayDeque<Installation> queue = unconfirmedByShard.get(dataShardId);
+        return queue == null ? List.of() : queue;
+    }
+
+    boolean isInstalled(MailboxLocation location) {
+        ArrayDeque<Installation> queue = unconfirmedByShard.get(location.shardId());
+        return queue == null
+                || location.epoch() > INITIAL_EPOCH
+                || location.mailboxId()
+                        < queue.getFirst().mailboxes().getFirst().mailboxId();
+    }
+
+    void applyCommand(long entryTerm, DirectoryCommand command) {
+        if (entryTerm != term) {
+            counter += term == 0 ? 0 : COUNTER_GAP;
+            term = entryTerm;
+        }
+        switch (command) {
+            case DirectoryCommand.ReserveNames reservation -> reserveNames(reservation);
+            case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
+            case DirectoryCommand.IncrementGeneration _ -> counter++;
+            case DirectoryCommand.ChangeLocations change -> {
+                change.moved().forEach(entry -> names.raiseEpoch(entry.name(), entry.location()));
+                change.deleted()
+                        .forEach(entry ->
+                                names.removeName(entry.name(), entry.location().mailboxId()));
+            }
+        }
+    }
+
+    private void reserveNames(DirectoryCommand.ReserveNames reservation) {
+        if (!recentTokens.add(reservation.token())) {
+            return;
+        }
+        if (recentTokens.size() > MAX_TOKEN_COUNT) {
+            recentTokens.removeFirstLong();
+        }
+        Map<Integer, List<NamedId>> createdByShard = new TreeMap<>();
+        for (NewMailbox mailbox : reservation.mailboxes()) {
+            long mailboxId = counter * ShardIds.DIRECTORY_COUNT + shardId;
+            if (names.addName(mailbox.name(), new MailboxLocation(mailboxId, mailbox.shardId(), INITIAL_EPOCH))) {
+                counter++;
+                createdByShard
+                        .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
+                        .add(new NamedId(mailbox.name(), mailboxId));
+            }
+        }
+        createdByShard.forEach((dataShardId, mailboxes) -> addUnconfirmed(
+                dataShardId, new Installation(mailboxes, reservation.groups(), reservation.controller())));
+    }
+
+    private void addUnconfirmed(int dataShardId, Installation installation) {
+        unconfirmedByShard.computeIfAbsent(dataShardId, _ -> new ArrayDeque<>()).add(installation);
+    }
+
+    private void confirmInstall(DirectoryCommand.ConfirmInstall confirmation) {
+        ArrayDeque<Installation> queue = unconfirmedByShard.get(confirmation.shardId());
+        if (queue == null) {
+            return;
+        }
+        while (!queue.isEmpty() && queue.getFirst().mailboxes().getLast().mailboxId() <= confirmation.lastMailboxId()) {
+            queue.removeFirst();
+        }
+        if (queue.isEmpty()) {
+            unconfirmedByShard.remove(confirmation.shardId());
+        }
+    }
+
+    StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
+        ArrayDeque<Part> head = new ArrayDeque<>();
+        head.add(new Header(term, counter, new LongArrayList(recentTokens)));
+        unconfirmedByShard.forEach((dataShardId, queue) ->
+                queue.forEach(installation -> head.add(new Unconfirmed(dataShardId, installation))));
+        Iterator<NamedLocation> entries = names.openSnapshot();
+        Iterator<Part> parts = new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return !head.isEmpty() || entries.hasNext();
+            }
+
+            @Override
+            public Part next() {
+                return head.isEmpty() ? new Name(entries.next()) : head.remove();
+            }
+        };
+        return RecordSnapshots.createSource(PART_CODEC, parts, chunkBytes, names::closeSnapshot);
+    }
+
+    /** Call it on an empty state. */
+    StateMachine.SnapshotSink beginRestore() {
+        return RecordSnapshots.createSink(PART_CODEC, part -> {
+            switch (part) {
+                case Name name ->
+                    names.addName(name.entry().name(), name.entry().location());
+                case Unconfirmed unconfirmed -> addUnconfirmed(unconfirmed.shardId(), unconfirmed.installation());
+                case Header header -> {
+                    term = header.term();
+                    counter = header.counter();
+                    recentTokens.addAll(header.recentTokens());
+                }
+            }
+        });
+    }
+}

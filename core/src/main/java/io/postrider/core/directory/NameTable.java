@@ -1,0 +1,124 @@
+package io.postrider.core.directory;
+
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sorted map from names to locations. A snapshot copies only the entries that change before it has read them. */
+final class NameTable {
+    static final int MAX_SCANNED_NAMES = 8192;
+
+    private final TreeMap<String, MailboxLocation> locations = new TreeMap<>();
+    private @Nullable SnapshotCursor cursor;
+
+    @Nullable
+    MailboxLocation getLocation(String name) {
+        return locations.get(name);
+    }
+
+    /** Returns false if the name exists. */
+    boolean addName(String name, MailboxLocation location) {
+        boolean isAdded = locations.putIfAbsent(name, location) == null;
+        if (isAdded) {
+            preserveEntry(name, null);
+        }
+        return isAdded;
+    }
+
+    void raiseEpoch(String name, MailboxLocation location) {
+        MailboxLocation current = locations.get(name);
+        if (current != null && current.mailboxId() == location.mailboxId() && current.epoch() < location.epoch()) {
+            preserveEntry(name, locations.put(name, location));
+        }
+    }
+
+    void removeName(String name, long mailboxId) {
+        MailboxLocation current = locations.get(name);
+        if (current != null && current.mailboxId() == mailboxId) {
+            preserveEntry(name, locations.remove(name));
+        }
+    }
+
+    DirectoryResponse.Names listNames(Glob glob, String afterName) {
+        String prefix = glob.getPrefix();
+        Map<String, MailboxLocation> tail =
+                afterName.compareTo(prefix) < 0 ? locations.tailMap(prefix, true) : locations.tailMap(afterName, false);
+        List<NamedLocation> matches = new ArrayList<>();
+        int scannedCount = 0;
+        for (Map.Entry<String, MailboxLocation> entry : tail.entrySet()) {
+            String name = entry.getKey();
+            if (!name.startsWith(prefix)) {
+                break;
+            }
+            if (glob.matchesName(name)) {
+                matches.add(new NamedLocation(name, entry.getValue()));
+            }
+            if (++scannedCount == MAX_SCANNED_NAMES) {
+                return new DirectoryResponse.Names(matches, name);
+            }
+        }
+        return new DirectoryResponse.Names(matches, null);
+    }
+
+    /** Returns the entries as of this call, whatever changes until {@link #closeSnapshot}. */
+    Iterator<NamedLocation> openSnapshot() {
+        cursor = new SnapshotCursor();
+        return cursor;
+    }
+
+    void closeSnapshot() {
+        cursor = null;
+    }
+
+    private void preserveEntry(String name, @Nullable MailboxLocation previous) {
+        if (cursor != null
+                && name.compareTo(cursor.lastName) > 0
+                && cursor.changedNames.add(name)
+                && previous != null) {
+            cursor.buffer.add(new NamedLocation(name, previous));
+        }
+    }
+
+    private final class SnapshotCursor implements Iterator<NamedLocation> {
+        private static final int BUFFERED_ENTRY_COUNT = 64;
+
+        private final Set<String> changedNames = new HashSet<>();
+        private final ArrayDeque<NamedLocation> buffer = new ArrayDeque<>();
+        private String lastName = "";
+
+        @Override
+        public boolean hasNext() {
+            if (buffer.isEmpty()) {
+                fillBuffer();
+            }
+            return !buffer.isEmpty();
+        }
+
+        @Override
+        public NamedLocation next() {
+            return buffer.remove();
+        }
+
+        private void fillBuffer() {
+            for (Map.Entry<String, MailboxLocation> entry :
+                    locations.tailMap(lastName, false).entrySet()) {
+                lastName = entry.getKey();
+                if (!changedNames.remove(lastName)) {
+                    buffer.add(new NamedLocation(lastName, entry.getValue()));
+                }
+                if (buffer.size() == BUFFERED_ENTRY_COUNT) {
+                    return;
+                }
+            }
+        }
+    }
+}

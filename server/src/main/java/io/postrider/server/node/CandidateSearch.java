@@ -1,0 +1,95 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Failure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a reachable node for a replica, by pinging candidates one at a time in the order of preference. */
+final class CandidateSearch {
+    private static final int PROBE_TIMEOUT_MS = 2000;
+    private static final int NEAREST_CANDIDATE_COUNT = 6;
+    private static final int RANDOM_CANDIDATE_COUNT = 3;
+
+    private final NodeAgent agent;
+    private final Router router;
+    private final ShardPlan plan;
+    private final Predicate<NodeInfo> isUseful;
+    private final Set<Long> probedIds = new HashSet<>();
+
+    CandidateSearch(NodeAgent agent, Router router, ShardPlan plan, Predicate<NodeInfo> isUseful) {
+        this.agent = agent;
+        this.router = router;
+        this.plan = plan;
+        this.isUseful = isUseful;
+    }
+
+    /** Reports, possibly inside the call, the first of {@code candidates} that answers, or null. */
+    void findNode(List<NodeInfo> candidates, Consumer<@Nullable NodeInfo> callback) {
+        probeNext(candidates.iterator(), callback, () -> callback.accept(null));
+    }
+
+    /** Continues with the plan's spares, and then with a sample of the topology. */
+    void findAnyNode(List<NodeInfo> preferred, Consumer<@Nullable NodeInfo> callback) {
+        List<NodeInfo> candidates = new ArrayList<>(preferred);
+        candidates.addAll(plan.spares());
+        probeNext(
+                candidates.iterator(),
+                callback,
+                () -> router.getTopology().refresh(() -> findNode(sampleTopology(), callback)));
+    }
+
+    private void probeNext(Iterator<NodeInfo> candidates, Consumer<@Nullable NodeInfo> onFound, Runnable onExhausted) {
+        while (candidates.hasNext()) {
+            NodeInfo node = candidates.next();
+            if (isUseful.test(node) && probedIds.add(node.id())) {
+                router.callNode(node, plan.getShardId(), new ClusterRequest.Ping(), PROBE_TIMEOUT_MS, response -> {
+                    if (response instanceof Failure || !isUseful.test(node)) {
+                        probeNext(candidates, onFound, onExhausted);
+                    } else {
+                        onFound.accept(node);
+                    }
+                });
+                return;
+            }
+        }
+        onExhausted.run();
+    }
+
+    private List<NodeInfo> sampleTopology() {
+        NodeInfo self = agent.getConfig().node();
+        List<NodeInfo> nodes = new ArrayList<>();
+        for (Topology.NodeEntry entry : router.getTopology().getSnapshot().getNodes()) {
+            if (entry.state() == Topology.NodeState.ACTIVE
+                    && !probedIds.contains(entry.info().id())) {
+                nodes.add(entry.info());
+            }
+        }
+        Collections.shuffle(nodes, router.getLoop().getRandom());
+        List<NodeInfo> sample = new ArrayList<>(nodes.stream()
+                .sorted(Comparator.comparing((NodeInfo node) -> !node.region().equals(self.region()))
+                        .thenComparing(node -> !node.site().equals(self.site())))
+                .filter(isUseful)
+                .limit(NEAREST_CANDIDATE_COUNT)
+                .toList());
+        // The nearest nodes may all be down.
+        nodes.stream()
+                .filter(node -> !sample.contains(node) && isUseful.test(node))
+                .limit(RANDOM_CANDIDATE_COUNT)
+                .toList()
+                .forEach(sample::add);
+        return sample;
+    }
+}

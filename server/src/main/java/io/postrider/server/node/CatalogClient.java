@@ -1,0 +1,81 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One event loop's calls to the catalog. Unlike the router, it tries each replica once and then fails, so that
+ * thousands of nodes neither poll an absent catalog nor fetch the whole topology to find it.
+ */
+final class CatalogClient {
+    private static final int CALL_TIMEOUT_MS = 3000;
+
+    private final NodeAgent agent;
+    private final Router router;
+    private long leaderId;
+
+    CatalogClient(NodeAgent agent, Router router) {
+        this.agent = agent;
+        this.router = router;
+    }
+
+    /** Calls {@code callback} later, with an {@code UNAVAILABLE} failure if no leader answered. */
+    void callCatalog(ClusterRequest.CatalogRequest request, Consumer<Response> callback) {
+        ClusterContact contact = agent.getDiscovery().getContact();
+        if (contact == null) {
+            failCall(callback);
+        } else {
+            callNextReplica(contact.catalog(), new HashSet<>(), request, callback);
+        }
+    }
+
+    private void callNextReplica(
+            Membership membership, Set<Long> triedIds, Request request, Consumer<Response> callback) {
+        NodeInfo node = membership.voters().stream()
+                .filter(voter -> !triedIds.contains(voter.id()))
+                .max(Comparator.comparing(voter -> voter.id() == leaderId))
+                .orElse(null);
+        if (node == null) {
+            agent.reportSilentNodes(membership.voters());
+            failCall(callback);
+            return;
+        }
+        triedIds.add(node.id());
+        router.callNode(
+                agent.getAddresses().resolveNode(node), ShardIds.CATALOG, request, CALL_TIMEOUT_MS, response -> {
+                    if (response instanceof Response.NotLeader notLeader) {
+                        leaderId = notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId();
+                        Membership reported = notLeader.membership();
+                        if (reported != null && reported.version() > membership.version()) {
+                            agent.reportCatalogMembership(reported);
+                            callNextReplica(reported, triedIds, request, callback);
+                        } else {
+                            callNextReplica(membership, triedIds, request, callback);
+                        }
+                    } else if (response instanceof Failure) {
+                        callNextReplica(membership, triedIds, request, callback);
+                    } else {
+                        leaderId = node.id();
+                        callback.accept(response);
+                    }
+                });
+    }
+
+    private void failCall(Consumer<Response> callback) {
+        router.getLoop()
+                .execute(() ->
+                        callback.accept(new Failure(ErrorCode.UNAVAILABLE, "the catalog has no reachable leader")));
+    }
+}

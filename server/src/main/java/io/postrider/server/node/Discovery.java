@@ -1,0 +1,210 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the cluster and the addresses of silent nodes through the seeds, on loop 0.
+ *
+ * <p>A node that lacks nothing sends nothing, except that catalog replicas keep announcing the cluster to the seeds.
+ * That is how a seed that lost its disk learns that it must not found another.
+ */
+final class Discovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
+    private static final Codec<ClusterContact> CODEC = Codec.of(ClusterContact.class);
+    private static final Backoff ROUND_BACKOFF = new Backoff(50, 700);
+    private static final int CALL_TIMEOUT_MS = 3000;
+    private static final int LOOKUP_INTERVAL_MS = 3000;
+    private static final int MAX_CLAIM_COUNT = 8192;
+
+    private final NodeAgent agent;
+    private final EventLoop loop;
+    private final Topology.NodeEntry self;
+    private final StateFile<ClusterContact> file;
+    private final Formation formation;
+    private final Stopwatch lookupAge;
+
+    /** The addresses of the nodes that called this one, oldest first. Only seeds and catalog replicas have many. */
+    private final Long2ObjectLinkedOpenHashMap<NodeInfo> claims = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Map<Long, NodeInfo> silentNodes = new LinkedHashMap<>();
+    private final Set<NodeInfo> calledNodes = new HashSet<>();
+    private volatile @Nullable ClusterContact contact;
+    private boolean hostsCatalog;
+    private boolean hasReportedConflict;
+    private int roundCount;
+
+    Discovery(NodeAgent agent, NodeConfig config, LoopEnvironment environment, Router router) {
+        this.agent = agent;
+        loop = environment.loop();
+        self = new Topology.NodeEntry(config.node(), Topology.NodeState.ACTIVE, config.process());
+        file = new StateFile<>(environment, "contact", CODEC);
+        formation = new Formation(config, environment, router, this::onFounded);
+        lookupAge = new Stopwatch(loop);
+        contact = file.readValue();
+    }
+
+    /** May be called from any thread. */
+    @Nullable
+    ClusterContact getContact() {
+        return contact;
+    }
+
+    Formation getFormation() {
+        return formation;
+    }
+
+    void start() {
+        ClusterContact saved = contact;
+        if (saved != null) {
+            agent.onClusterFound(saved);
+        }
+        // One seed is usually enough, which matters when thousands of nodes start at once.
+        callNode(chooseRandom(agent.getConfig().seeds()), List.of());
+        ROUND_BACKOFF.scheduleRetry(loop, 2, this::runRound);
+    }
+
+    void setHostsCatalog(boolean isHosted) {
+        hostsCatalog = isHosted;
+    }
+
+    void addSilentNodes(List<NodeInfo> nodes) {
+        nodes.forEach(node -> silentNodes.put(node.id(), node));
+        silentNodes.remove(self.info().id());
+    }
+
+    void learnCatalog(Membership membership) {
+        ClusterContact current = contact;
+        if (current != null) {
+            learnContact(new ClusterContact(current.founders(), membership));
+        }
+    }
+
+    Response onDiscover(ClusterRequest.Discover request) {
+        NodeInfo sender = request.sender().info();
+        claims.putAndMoveToLast(sender.id(), sender);
+        if (claims.size() > MAX_CLAIM_COUNT) {
+            claims.removeFirst();
+        }
+        agent.getAddresses().offerAddress(sender);
+        learnContact(request.contact());
+        if (contact == null) {
+            formation.addCandidate(request.sender());
+        }
+        return new ClusterResponse.Discovered(contact, listAddresses(request.silentIds()));
+    }
+
+    private List<NodeInfo> listAddresses(List<Long> nodeIds) {
+        List<NodeInfo> addresses = new ArrayList<>(List.of(self.info()));
+        for (long nodeId : nodeIds) {
+            NodeInfo claim = claims.get(nodeId);
+            if (claim != null) {
+                addresses.add(claim);
+            }
+            Topology.NodeEntry entry = agent.getTopology().getSnapshot().getNode(nodeId);
+            if (entry != null && !entry.info().equals(claim)) {
+                addresses.add(entry.info());
+            }
+        }
+        return addresses;
+    }
+
+    private void runRound() {
+        ClusterContact current = contact;
+        Set<NodeInfo> targets = new LinkedHashSet<>();
+        List<Long> silentIds = List.copyOf(silentNodes.keySet());
+        if (current == null || hostsCatalog) {
+            targets.addAll(formation.getAcceptors());
+        }
+        if (current == null) {
+            targets.add(chooseRandom(agent.getConfig().seeds()));
+            formation.tryPropose();
+        } else if (!silentIds.isEmpty() && lookupAge.getElapsedMs() >= LOOKUP_INTERVAL_MS) {
+            lookupAge.restart();
+            AddressBook addresses = agent.getAddresses();
+            targets.add(chooseRandom(formation.getAcceptors()));
+            targets.add(addresses.resolveNode(chooseRandom(current.catalog().voters())));
+            silentNodes.values().forEach(node -> targets.add(addresses.resolveNode(node)));
+            silentNodes.clear();
+            listAddresses(silentIds).forEach(addresses::offerAddress);
+        }
+        targets.forEach(target -> callNode(target, silentIds));
+        roundCount = Math.min(roundCount + 1, 100);
+        ROUND_BACKOFF.scheduleRetry(loop, current == null ? roundCount / 4 : roundCount + 4, this::runRound);
+    }
+
+    private void callNode(NodeInfo node, List<Long> silentIds) {
+        if (calledNodes.add(node)) {
+            sendDiscover(node, silentIds, () -> calledNodes.remove(node));
+        }
+    }
+
+    private void sendDiscover(NodeInfo node, List<Long> silentIds, Runnable onDone) {
+        agent.getRouter()
+                .callNode(
+                        node,
+                        ShardIds.CATALOG,
+                        new ClusterRequest.Discover(self, contact, silentIds),
+                        CALL_TIMEOUT_MS,
+                        response -> {
+                            if (response instanceof ClusterResponse.Discovered discovered) {
+                                learnContact(discovered.contact());
+                                discovered.addresses().forEach(agent.getAddresses()::offerAddress);
+                            }
+                            onDone.run();
+                        });
+    }
+
+    private void onFounded(ClusterContact founded) {
+        learnContact(founded);
+        founded.founders().forEach(founder -> sendDiscover(founder.info(), List.of(), () -> {}));
+    }
+
+    private void learnContact(@Nullable ClusterContact reported) {
+        ClusterContact current = contact;
+        if (reported == null) {
+            return;
+        }
+        if (current != null && !current.founders().equals(reported.founders())) {
+            if (!hasReportedConflict) {
+                hasReportedConflict = true;
+                LOGGER.error(
+                        "Another cluster has the same credentials and seeds; its catalog is on {}",
+                        reported.catalog().voters());
+            }
+        } else if (current == null
+                || current.catalog().version() < reported.catalog().version()) {
+            contact = reported;
+            file.writeValue(reported);
+            if (current == null) {
+                formation.stop();
+                agent.onClusterFound(reported);
+            }
+        }
+    }
+
+    private NodeInfo chooseRandom(List<NodeInfo> nodes) {
+        return nodes.get(loop.getRandom().nextInt(nodes.size()));
+    }
+}

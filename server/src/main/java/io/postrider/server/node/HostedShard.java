@@ -1,0 +1,114 @@
+package io.postrider.server.node;
+
+import io.postrider.core.log.ShardService;
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.api.Replica;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a shard's service to its replica, and answers the open requests when leadership is lost. */
+final class HostedShard implements StateMachine {
+    /** Beyond this, the oldest open request gets no {@code NotLeader}, and its caller finds the new leader by timeout. */
+    private static final int MAX_TRACKED_REQUESTS = 65_536;
+
+    private final Replica replica;
+    private final ShardService service;
+    private final AddressBook addresses;
+    private final Runnable leadershipListener;
+    private Set<Consumer<Response>> openResponders = new LinkedHashSet<>();
+    private boolean isLeader;
+
+    HostedShard(Replica replica, ShardService service, AddressBook addresses, Runnable leadershipListener) {
+        this.replica = replica;
+        this.service = service;
+        this.addresses = addresses;
+        this.leadershipListener = leadershipListener;
+    }
+
+    boolean isLeader() {
+        return isLeader;
+    }
+
+    void onRequest(Request request, Role role, Consumer<Response> responder) {
+        if (!isLeader) {
+            responder.accept(createRedirect());
+            return;
+        }
+        Set<Consumer<Response>> termResponders = openResponders;
+        if (termResponders.size() == MAX_TRACKED_REQUESTS) {
+            termResponders.remove(termResponders.iterator().next());
+        }
+        termResponders.add(responder);
+        service.onRequest(request, role, response -> {
+            if (termResponders == openResponders) {
+                termResponders.remove(responder);
+                responder.accept(response);
+            }
+        });
+    }
+
+    Response createRedirect() {
+        NodeInfo leader = replica.getLeader();
+        return new Response.NotLeader(
+                leader == null ? 0 : leader.id(), replica.getMembership().mapNodes(addresses::resolveNode));
+    }
+
+    /** Returns null unless this replica leads a data shard. */
+    @Nullable
+    ShardReport readShardReport() {
+        List<Response> responses = new ArrayList<>();
+        if (isLeader && ShardIds.isDataShard(replica.getShardId())) {
+            service.onRequest(new DataRequest.GetReport(), Role.NODE, responses::add);
+        }
+        return !responses.isEmpty() && responses.getFirst() instanceof DataResponse.Reported reported
+                ? reported.report()
+                : null;
+    }
+
+    @Override
+    public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
+        service.apply(index, term, entry, attachment);
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        isLeader = true;
+        service.onLeadershipAcquired(term);
+        leadershipListener.run();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        isLeader = false;
+        Set<Consumer<Response>> responders = openResponders;
+        openResponders = new LinkedHashSet<>();
+        Response redirect = createRedirect();
+        responders.forEach(responder -> responder.accept(redirect));
+        responders.clear();
+        service.onLeadershipLost();
+        leadershipListener.run();
+    }
+
+    @Override
+    public SnapshotSource beginSnapshot() {
+        return service.beginSnapshot();
+    }
+
+    @Override
+    public SnapshotSink beginRestore() {
+        return service.beginRestore();
+    }
+}

@@ -1,0 +1,104 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.api.ReplicaStatus.Follower;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** For one term of a shard's leader, returns leadership to the preferred node once that has caught up and is warm. */
+final class LeadershipTransfer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
+
+    /** Includes the time in which the follower compiles the shard's handlers. */
+    private static final int OFFER_TIMEOUT_MS = 20_000;
+
+    /** A transfer that fails has paused the shard, so attempts become rare. */
+    private static final Backoff OFFER_BACKOFF = new Backoff(250, 10_000);
+
+    private final NodeLoop loop;
+    private final Replica replica;
+    private final HostedShard shard;
+    private @Nullable Stopwatch caughtUpAge;
+    private @Nullable Cancellable pendingOffer;
+    private long targetId;
+    private long warmUpMs;
+    private int transferCount;
+
+    LeadershipTransfer(NodeLoop loop, Replica replica, HostedShard shard) {
+        this.loop = loop;
+        this.replica = replica;
+        this.shard = shard;
+    }
+
+    /** Starts a transfer to the best voter that has caught up, if there is one. */
+    static void resignLeadership(Replica replica, @Nullable ShardPlan plan) {
+        List<Long> desiredIds = plan == null ? List.of() : NodeInfo.listIds(plan.desired());
+        replica.getStatus().followers().stream()
+                .filter(follower -> follower.isVoter() && follower.isCaughtUp())
+                .map(follower -> follower.node().id())
+                .max(Comparator.comparingInt(desiredIds.reversed()::indexOf))
+                .ifPresent(replica::transferLeadership);
+    }
+
+    void stop() {
+        if (pendingOffer != null) {
+            pendingOffer.cancel();
+            pendingOffer = null;
+        }
+        caughtUpAge = null;
+    }
+
+    void returnLeadership(ShardPlan plan, ReplicaStatus status) {
+        Follower target = status.followers().stream()
+                .filter(follower -> follower.isVoter() && follower.node().id() == plan.getDesiredLeaderId())
+                .filter(follower -> follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS)
+                .findAny()
+                .orElse(null);
+        if (target == null || targetId != plan.getDesiredLeaderId()) {
+            targetId = plan.getDesiredLeaderId();
+            stop();
+        }
+        if (target == null || !target.isCaughtUp()) {
+            return;
+        }
+        if (caughtUpAge == null) {
+            caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
+            ShardReport report = shard.readShardReport();
+            warmUpMs = report == null || report.mailboxCount() == 0
+                    ? 0
+                    : loop.getAgent().getConfig().settings().warmUpMs();
+        }
+        if (pendingOffer == null && caughtUpAge.getElapsedMs() >= warmUpMs) {
+            offerLeadership(loop.getAgent().getAddresses().resolveNode(target.node()), plan.version());
+        }
+    }
+
+    private void offerLeadership(NodeInfo target, long planVersion) {
+        Router router = loop.getRouter();
+        pendingOffer = router.callNode(
+                target,
+                replica.getShardId(),
+                new ClusterRequest.OfferLeadership(planVersion),
+                OFFER_TIMEOUT_MS,
+                response -> {
+                    pendingOffer =
+                            OFFER_BACKOFF.scheduleRetry(router.getLoop(), transferCount, () -> pendingOffer = null);
+                    if (response instanceof Response.Done && replica.transferLeadership(target.id())) {
+                        transferCount++;
+                        LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
+                    }
+                });
+    }
+}

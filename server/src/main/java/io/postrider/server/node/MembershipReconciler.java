@@ -1,0 +1,212 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.api.ReplicaStatus.Follower;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * For one term of a shard's leader, moves the membership toward the plan and replaces lost replicas, without the catalog.
+ *
+ * <p>A voter is removed only after a reachable successor has become a learner. A voter that still responds stays until
+ * its successor has caught up and votes.
+ */
+final class MembershipReconciler {
+    static final int SILENCE_TIMEOUT_MS = 2000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(MembershipReconciler.class);
+    private static final int LEARNER_TIMEOUT_MS = 10_000;
+    private static final int SEARCH_INTERVAL_MS = 2000;
+
+    private final NodeLoop loop;
+    private final NodeConfig config;
+    private final Replica replica;
+    private final LeadershipTransfer transfer;
+    private final Stopwatch failedSearchAge;
+    private long failedSearchPlanVersion = -1;
+    private boolean isSearching;
+    private boolean isStopped;
+
+    /** In ascending order of how much the shard gains from replacing a node. */
+    private enum Fitness {
+        DESIRED,
+        SUBSTITUTE,
+        LEAVING,
+        LOST
+    }
+
+    MembershipReconciler(NodeLoop loop, Replica replica, HostedShard shard) {
+        this.loop = loop;
+        this.replica = replica;
+        config = loop.getAgent().getConfig();
+        transfer = new LeadershipTransfer(loop, replica, shard);
+        failedSearchAge = new Stopwatch(loop.getRouter().getLoop());
+    }
+
+    static List<NodeInfo> listSilentNodes(ReplicaStatus status) {
+        return listSilentNodes(status, SILENCE_TIMEOUT_MS);
+    }
+
+    private static List<NodeInfo> listSilentNodes(ReplicaStatus status, int minSilenceMs) {
+        return status.followers().stream()
+                .filter(follower -> follower.silenceMs() >= minSilenceMs)
+                .map(Follower::node)
+                .toList();
+    }
+
+    void stop() {
+        isStopped = true;
+        transfer.stop();
+    }
+
+    List<Long> listAwaitedIds(ShardPlan plan) {
+        Membership membership = replica.getMembership();
+        List<Long> nodeIds = new ArrayList<>(NodeInfo.listIds(plan.desired()));
+        nodeIds.removeAll(NodeInfo.listIds(membership.voters()));
+        if (plan.getDesiredLeaderId() != config.node().id()) {
+            nodeIds.add(plan.getDesiredLeaderId());
+        }
+        if (membership.version() != plan.membership().version()
+                || membership.voters().size() > Membership.REPLICA_COUNT) {
+            nodeIds.add(config.node().id());
+        }
+        return nodeIds;
+    }
+
+    /** Starts at most one step. The replica refuses it while an earlier one is in progress. */
+    void reconcileShard(ShardPlan plan) {
+        if (loop.isStopping()) {
+            return;
+        }
+        ReplicaStatus status = replica.getStatus();
+        List<NodeInfo> voters = replica.getMembership().voters();
+        Follower learner = status.followers().stream()
+                .filter(follower -> follower.node().isIn(replica.getMembership().learners()))
+                .findFirst()
+                .orElse(null);
+        if (learner != null) {
+            advanceLearner(plan, status, learner);
+        } else if (voters.size() > Membership.REPLICA_COUNT) {
+            NodeInfo surplus = chooseSurplus(plan, status, voters, null);
+            removeMember(plan, surplus == null ? voters.getLast() : surplus);
+        } else {
+            transfer.returnLeadership(plan, status);
+            searchCandidate(plan, status);
+        }
+    }
+
+    private void advanceLearner(ShardPlan plan, ReplicaStatus status, Follower learner) {
+        NodeInfo node = learner.node();
+        if (learner.silenceMs() >= LEARNER_TIMEOUT_MS || !isImprovement(plan, status, node)) {
+            removeMember(plan, node);
+            return;
+        }
+        List<NodeInfo> silentNodes = listSilentNodes(status);
+        NodeInfo predecessor = choosePredecessor(plan, status, node);
+        if (predecessor != null && predecessor.isIn(silentNodes) && silentNodes.size() == 1) {
+            removeMember(plan, predecessor);
+        } else if (learner.isCaughtUp() && silentNodes.isEmpty() && replica.promoteLearner(node.id())) {
+            LOGGER.info("Shard {}: promoting {}", replica.getShardId(), node.getName());
+        }
+    }
+
+    private void removeMember(ShardPlan plan, NodeInfo node) {
+        if (node.id() == config.node().id()) {
+            LeadershipTransfer.resignLeadership(replica, plan);
+        } else if (replica.removeMember(node.id())) {
+            LOGGER.info("Shard {}: removing {}", replica.getShardId(), node.getName());
+        }
+    }
+
+    private void searchCandidate(ShardPlan plan, ReplicaStatus status) {
+        if (isSearching
+                || (failedSearchPlanVersion == plan.version() && failedSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) {
+            return;
+        }
+        List<NodeInfo> voters = replica.getMembership().voters();
+        boolean needsSubstitute = voters.size() < Membership.REPLICA_COUNT
+                || voters.stream()
+                        .anyMatch(voter -> getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0);
+        if (!needsSubstitute && plan.desired().stream().allMatch(node -> node.isIn(voters))) {
+            return;
+        }
+        isSearching = true;
+        CandidateSearch search = new CandidateSearch(
+                loop.getAgent(),
+                loop.getRouter(),
+                plan,
+                node -> !isStopped && isImprovement(plan, replica.getStatus(), node));
+        Consumer<@Nullable NodeInfo> onResult = node -> {
+            isSearching = false;
+            if (node == null) {
+                failedSearchPlanVersion = plan.version();
+                failedSearchAge.restart();
+            } else if (replica.getMembership().learners().isEmpty() && replica.addLearner(node)) {
+                LOGGER.info("Shard {}: adding {} on {}", replica.getShardId(), node.getName(), node.machine());
+            }
+        };
+        if (needsSubstitute) {
+            search.findAnyNode(plan.desired(), onResult);
+        } else {
+            search.findNode(plan.desired(), onResult);
+        }
+    }
+
+    private boolean isImprovement(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
+        List<NodeInfo> voters = replica.getMembership().voters();
+        if (candidate.isIn(voters)) {
+            return false;
+        }
+        return voters.size() < Membership.REPLICA_COUNT
+                ? config.failureDomain().isIndependent(candidate, voters)
+                : choosePredecessor(plan, status, candidate) != null;
+    }
+
+    /** Returns the voter that {@code candidate} should replace, or null if there is none. */
+    private @Nullable NodeInfo choosePredecessor(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
+        List<NodeInfo> nodes = new ArrayList<>(replica.getMembership()
+                .mapNodes(loop.getAgent().getAddresses()::resolveNode)
+                .voters());
+        nodes.add(candidate);
+        NodeInfo surplus = chooseSurplus(plan, status, nodes, candidate);
+        return surplus == candidate ? null : surplus;
+    }
+
+    /** Returns the least fit of four nodes without which three failure domains remain. A tie goes against the newcomer. */
+    private @Nullable NodeInfo chooseSurplus(
+            ShardPlan plan, ReplicaStatus status, List<NodeInfo> nodes, @Nullable NodeInfo newcomer) {
+        List<NodeInfo> silentNodes = listSilentNodes(status);
+        return nodes.stream()
+                .filter(node -> config.failureDomain()
+                                .selectIndependent(nodes.stream()
+                                        .filter(other -> other != node)
+                                        .toList())
+                                .size()
+                        == Membership.REPLICA_COUNT)
+                .max(Comparator.comparing((NodeInfo node) -> newcomer == null && node.isIn(silentNodes))
+                        .thenComparing(node -> getFitness(plan, status, node))
+                        .thenComparing(node -> node == newcomer)
+                        .thenComparing(node -> node.isIn(silentNodes))
+                        .thenComparing(node -> node.id() != config.node().id()))
+                .orElse(null);
+    }
+
+    private Fitness getFitness(ShardPlan plan, ReplicaStatus status, NodeInfo node) {
+        if (node.isIn(listSilentNodes(status, config.settings().repairDelayMs()))) {
+            return Fitness.LOST;
+        }
+        if (plan.leavingIds().contains(node.id())) {
+            return Fitness.LEAVING;
+        }
+        return node.isIn(plan.desired()) ? Fitness.DESIRED : Fitness.SUBSTITUTE;
+    }
+}

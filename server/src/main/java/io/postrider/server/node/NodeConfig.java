@@ -1,0 +1,20 @@
+package io.postrider.server.node;
+
+import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ProcessInfo;
+import java.util.List;
+
+/**
+ * What a node is told when it starts.
+ *
+ * @param seeds addresses with node id 0; every node of a cluster must have the same set
+ */
+public record NodeConfig(
+        NodeInfo node,
+        ProcessInfo process,
+        List<NodeInfo> seeds,
+        FailureDomain failureDomain,
+        RequestValidator validator,
+        NodeSettings settings) {}

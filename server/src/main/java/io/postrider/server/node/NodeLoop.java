@@ -1,0 +1,229 @@
+package io.postrider.server.node;
+
+import io.postrider.core.catalog.CatalogCommand;
+import io.postrider.core.catalog.CatalogShard;
+import io.postrider.core.directory.DirectoryShard;
+import io.postrider.core.log.ShardService;
+import io.postrider.core.log.StateMachine;
+import io.postrider.core.shard.ShardContext;
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.replication.api.HostEnvironment;
+import io.postrider.replication.api.HostListener;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.host.ReplicaHost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one event loop. Only {@link #getWaitReason} may be called from other threads. */
+final class NodeLoop implements HostListener {
+    private static final int HANDOVER_POLL_INTERVAL_MS = 10;
+    private static final int HANDOVER_TIMEOUT_MS = 3000;
+
+    /** Lets the last frames of a transfer leave, and this node's vote reach the new leader. */
+    private static final int HANDOVER_LINGER_MS = 100;
+
+    private final NodeAgent agent;
+    private final NodeConfig config;
+    private final int loopIndex;
+    private final LoopEnvironment environment;
+    private final ServiceFactory factory;
+    private final Consumer<IOException> onFatalError;
+    private final Router router;
+    private final CatalogClient catalog;
+    private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
+    private @Nullable ReplicaHost host;
+    private boolean isStopping;
+
+    private NodeLoop(
+            NodeAgent agent,
+            int loopIndex,
+            LoopEnvironment environment,
+            ServiceFactory factory,
+            Consumer<IOException> onFatalError) {
+        this.agent = agent;
+        this.loopIndex = loopIndex;
+        this.environment = environment;
+        this.factory = factory;
+        this.onFatalError = onFatalError;
+        config = agent.getConfig();
+        router = loopIndex == 0 ? agent.getRouter() : agent.createRouter(environment);
+        catalog = loopIndex == 0 ? agent.getCatalog() : new CatalogClient(agent, router);
+    }
+
+    static NodeLoop open(
+            NodeAgent agent,
+            int loopIndex,
+            LoopEnvironment environment,
+            ServiceFactory factory,
+            Consumer<IOException> onFatalError)
+            throws IOException {
+        NodeLoop loop = new NodeLoop(agent, loopIndex, environment, factory, onFatalError);
+        HostEnvironment hostEnvironment = new HostEnvironment(
+                loop.config.node(),
+                environment.loop(),
+                agent.getAddresses().wrapNetwork(environment.network()),
+                environment.disk(),
+                environment.logExecutor(),
+                environment.bulkExecutor(),
+                loop.config.settings().replication());
+        loop.host = ReplicaHost.open(hostEnvironment, loop);
+        environment.network().setReceiver(FrameType.REQUEST, new RequestDispatcher(loop));
+        return loop;
+    }
+
+    NodeAgent getAgent() {
+        return agent;
+    }
+
+    Router getRouter() {
+        return router;
+    }
+
+    CatalogClient getCatalog() {
+        return catalog;
+    }
+
+    ReplicaHost getHost() {
+        return Objects.requireNonNull(host);
+    }
+
+    boolean isStopping() {
+        return isStopping;
+    }
+
+    @Nullable
+    ShardSupervisor findSupervisor(int shardId) {
+        return supervisors.get(shardId);
+    }
+
+    String getWaitReason() {
+        return supervisors.values().stream()
+                .map(ShardSupervisor::getWaitReason)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Does nothing unless this loop is a member. */
+    void bootstrapShard(Membership initialMembership) {
+        NodeInfo node = config.node();
+        if (node.getLoopIndex(initialMembership.shardId()) == loopIndex && node.isIn(initialMembership.voters())) {
+            getHost().bootstrapShard(initialMembership, false);
+        }
+    }
+
+    void applyAssignment(Assignment assignment) {
+        assignment.systemShards().forEach(router::learnMembership);
+        for (ShardPlan plan : assignment.plans()) {
+            if (!plan.isEstablished()) {
+                bootstrapShard(plan.membership());
+            }
+            ShardSupervisor supervisor = supervisors.get(plan.getShardId());
+            if (supervisor != null) {
+                supervisor.updatePlan(plan);
+            }
+        }
+    }
+
+    NodeReport buildReport() {
+        List<NodeReport.ReplicaReport> replicas = new ArrayList<>();
+        List<ShardReport> reports = new ArrayList<>();
+        for (ShardSupervisor supervisor : supervisors.values()) {
+            replicas.add(supervisor.buildReport());
+            ShardReport report = supervisor.getShard().readShardReport();
+            if (report != null) {
+                reports.add(report);
+            }
+        }
+        return new NodeReport(config.node().id(), config.process(), replicas, reports);
+    }
+
+    void handOver(Runnable onDone) {
+        isStopping = true;
+        pollHandover(new Stopwatch(environment.loop()), onDone);
+    }
+
+    private void pollHandover(Stopwatch stopwatch, Runnable onDone) {
+        boolean isLeading = false;
+        for (ShardSupervisor supervisor : supervisors.values()) {
+            isLeading |= supervisor.resignLeadership();
+        }
+        if (isLeading && stopwatch.getElapsedMs() < HANDOVER_TIMEOUT_MS) {
+            environment
+                    .loop()
+                    .schedule(HANDOVER_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> pollHandover(stopwatch, onDone));
+        } else {
+            environment.loop().schedule(HANDOVER_LINGER_MS, TimeUnit.MILLISECONDS, onDone);
+        }
+    }
+
+    @Override
+    public StateMachine onReplicaCreated(Replica replica) {
+        int shardId = replica.getShardId();
+        ShardService service = factory.decorateService(shardId, createService(shardId));
+        service.start(replica);
+        ShardSupervisor supervisor = new ShardSupervisor(this, replica, service);
+        supervisors.put(shardId, supervisor);
+        supervisor.scheduleCheck();
+        if (shardId == ShardIds.CATALOG) {
+            agent.getDiscovery().setHostsCatalog(true);
+        }
+        return supervisor.getShard();
+    }
+
+    private ShardService createService(int shardId) {
+        ShardContext context = new ShardContext(
+                shardId,
+                config.node(),
+                environment.loop(),
+                router,
+                environment.engine(),
+                new ControllerPolicy(agent.getControllers(), environment.loop(), environment.evaluator()),
+                environment.pages(),
+                config.validator(),
+                config.settings().shard());
+        if (shardId != ShardIds.CATALOG) {
+            return ShardIds.isDataShard(shardId)
+                    ? factory.createDataShard(context)
+                    : new DirectoryShard(context, router.getTopology());
+        }
+        return new CatalogShard(context, router, environment.evaluator(), () -> {
+            ClusterContact contact = agent.getDiscovery().getContact();
+            return contact == null ? null : new CatalogCommand.Initialize(contact.founders(), config.failureDomain());
+        });
+    }
+
+    @Override
+    public void onReplicaDeleted(Replica replica) {
+        Objects.requireNonNull(supervisors.remove(replica.getShardId())).close();
+        if (replica.getShardId() == ShardIds.CATALOG) {
+            agent.getDiscovery().setHostsCatalog(false);
+        }
+    }
+
+    @Override
+    public void onMembershipChanged(Replica replica) {
+        Objects.requireNonNull(supervisors.get(replica.getShardId())).scheduleCheck();
+    }
+
+    @Override
+    public void onFatalError(IOException cause) {
+        onFatalError.accept(cause);
+    }
+}

@@ -1,0 +1,71 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.NodeReport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node without its threads, sockets and files, so that the process and the simulator run the same code.
+ *
+ * <p>Shard S lives on loop S mod loopCount. Loop 0 also runs the {@link NodeAgent}. The public methods may be called
+ * from any thread, after {@link #start}.
+ */
+public final class NodeRuntime {
+    private final NodeConfig config;
+    private final ServiceFactory factory;
+    private final List<LoopEnvironment> environments;
+    private final NodeLoops loops;
+    private volatile @Nullable NodeAgent agent;
+
+    public NodeRuntime(NodeConfig config, List<LoopEnvironment> environments, ServiceFactory factory) {
+        if (environments.size() != config.node().loopCount()) {
+            throw new IllegalArgumentException("environments has " + environments.size()
+                    + " elements, but loopCount is " + config.node().loopCount());
+        }
+        if (config.seeds().isEmpty()) {
+            throw new IllegalArgumentException("seeds is empty");
+        }
+        this.config = config;
+        this.factory = factory;
+        this.environments = List.copyOf(environments);
+        loops = new NodeLoops(environments.stream().map(LoopEnvironment::loop).toList());
+    }
+
+    /** {@code onFatalError} runs on a loop whose disk has failed. The process should then exit. */
+    public void start(Consumer<IOException> onFatalError) {
+        loops.executeOnFirst(() -> {
+            NodeAgent newAgent = new NodeAgent(config, environments.getFirst(), loops);
+            loops.openLoops(
+                    index -> NodeLoop.open(newAgent, index, environments.get(index), factory, onFatalError),
+                    onFatalError);
+            newAgent.start();
+            agent = newAgent;
+        });
+    }
+
+    /** Transfers all leaderships and accepts no new transfer. {@code onDone} runs on a loop within about 3 s. */
+    public void handOver(Runnable onDone) {
+        loops.executeOnFirst(() -> loops.<Boolean>gatherResults(
+                (loop, callback) -> loop.handOver(() -> callback.accept(true)), _ -> onDone.run()));
+    }
+
+    /** Returns whether the node has joined a cluster, has its own shards, and knows a leader for each of its replicas. */
+    public boolean isServing() {
+        return getWaitReason().isEmpty();
+    }
+
+    /** Returns why the node is not serving, or an empty string. */
+    public String getWaitReason() {
+        NodeAgent current = agent;
+        String reason = current == null ? "starting" : current.getWaitReason();
+        return reason.isEmpty() ? loops.getWaitReason() : reason;
+    }
+
+    /** Reports the local replicas. {@code callback} runs on loop 0. */
+    public void collectReport(Consumer<NodeReport> callback) {
+        loops.executeOnFirst(() -> Objects.requireNonNull(agent).collectReport(true, callback));
+    }
+}

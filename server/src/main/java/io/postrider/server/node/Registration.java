@@ -1,0 +1,194 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers the node with the catalog, and keeps its newest assignment, on loop 0. */
+final class Registration {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
+    private static final Codec<Assignment> CODEC = Codec.of(Assignment.class);
+    private static final Backoff JOIN_BACKOFF = new Backoff(50, 4000);
+    private static final int ESTABLISHMENT_TIMEOUT_MS = 5000;
+
+    private final NodeAgent agent;
+    private final NodeConfig config;
+    private final EventLoop loop;
+    private final StateFile<Assignment> file;
+
+    /** The node's own shards for which {@link #checkEstablishment} is pending. */
+    private final Set<Integer> watchedShardIds = new HashSet<>();
+
+    private volatile @Nullable Assignment assignment;
+    private boolean isJoining;
+    private int joinCount;
+
+    Registration(NodeAgent agent, NodeConfig config, LoopEnvironment environment) {
+        this.agent = agent;
+        this.config = config;
+        loop = environment.loop();
+        file = new StateFile<>(environment, "assignment", CODEC);
+        assignment = file.readValue();
+    }
+
+    /** May be called from any thread. */
+    @Nullable
+    Assignment getAssignment() {
+        return assignment;
+    }
+
+    /** May be called from any thread. */
+    @Nullable
+    ShardPlan findPlan(int shardId) {
+        Assignment current = assignment;
+        return current == null
+                ? null
+                : current.plans().stream()
+                        .filter(plan -> plan.getShardId() == shardId)
+                        .findAny()
+                        .orElse(null);
+    }
+
+    /** May be called from any thread. */
+    String getWaitReason() {
+        Assignment current = assignment;
+        if (current == null) {
+            return "waiting for the catalog to register this node";
+        }
+        long establishedCount = current.plans().stream()
+                .filter(plan -> isOwnShard(plan) && plan.isEstablished())
+                .count();
+        boolean needsShards = current.entry().state() == Topology.NodeState.ACTIVE
+                && establishedCount < config.node().loopCount();
+        return needsShards ? "waiting for the first election of this node's shards" : "";
+    }
+
+    void start() {
+        Assignment saved = assignment;
+        if (saved != null) {
+            applyAssignment(saved);
+        }
+        sendJoin(saved == null ? 0 : saved.entryVersion());
+    }
+
+    void onAssignment(Assignment received) {
+        Assignment current = assignment;
+        if (current != null && current.version() >= received.version()) {
+            return;
+        }
+        if (current == null || current.entry().state() != received.entry().state()) {
+            LOGGER.info(
+                    "The catalog lists {} as {}",
+                    config.node().getName(),
+                    received.entry().state());
+        }
+        assignment = received;
+        file.writeValue(received);
+        applyAssignment(received);
+        if (!isJoining && !isRegistered(received)) {
+            scheduleJoin(received.entryVersion());
+        }
+    }
+
+    private void applyAssignment(Assignment current) {
+        agent.onAssignmentChanged(current);
+        for (ShardPlan plan : current.plans()) {
+            if (isOwnShard(plan) && !plan.isEstablished() && watchedShardIds.add(plan.getShardId())) {
+                scheduleEstablishmentCheck(plan.getShardId());
+            }
+        }
+    }
+
+    private void scheduleJoin(long entryVersion) {
+        isJoining = true;
+        JOIN_BACKOFF.scheduleRetry(loop, joinCount++ / 2, () -> sendJoin(entryVersion));
+    }
+
+    private void sendJoin(long entryVersion) {
+        isJoining = true;
+        agent.getCatalog()
+                .callCatalog(new ClusterRequest.Join(config.node(), config.process(), entryVersion), response -> {
+                    if (!(response instanceof ClusterResponse.Joined(Assignment received))) {
+                        scheduleJoin(entryVersion);
+                        return;
+                    }
+                    onAssignment(received);
+                    Assignment newest = Objects.requireNonNull(assignment);
+                    isJoining = false;
+                    if (!isRegistered(newest)) {
+                        scheduleJoin(newest.entryVersion());
+                    }
+                });
+    }
+
+    private boolean isRegistered(Assignment current) {
+        Topology.NodeEntry entry = current.entry();
+        return entry.info().equals(config.node())
+                && entry.process().equals(config.process())
+                && entry.state() != Topology.NodeState.REPLACED;
+    }
+
+    private boolean isOwnShard(ShardPlan plan) {
+        return plan.ownerId() == config.node().id() && ShardIds.isDataShard(plan.getShardId());
+    }
+
+    private void scheduleEstablishmentCheck(int shardId) {
+        loop.schedule(ESTABLISHMENT_TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> checkEstablishment(shardId));
+    }
+
+    /** A new shard needs all its members once, and the catalog does not know which nodes are down. */
+    private void checkEstablishment(int shardId) {
+        ShardPlan plan = findPlan(shardId);
+        if (plan == null || plan.isEstablished()) {
+            watchedShardIds.remove(shardId);
+        } else {
+            selectFollowers(plan, new ArrayList<>(List.of(config.node())));
+        }
+    }
+
+    private void selectFollowers(ShardPlan plan, List<NodeInfo> voters) {
+        if (voters.size() < Membership.REPLICA_COUNT) {
+            List<NodeInfo> preferred = new ArrayList<>(plan.membership().voters());
+            preferred.addAll(plan.desired());
+            new CandidateSearch(
+                            agent,
+                            agent.getRouter(),
+                            plan,
+                            node -> config.failureDomain().isIndependent(node, voters))
+                    .findAnyNode(preferred, follower -> {
+                        if (follower == null) {
+                            scheduleEstablishmentCheck(plan.getShardId());
+                        } else {
+                            voters.add(follower);
+                            selectFollowers(plan, voters);
+                        }
+                    });
+            return;
+        }
+        if (!voters.stream().allMatch(voter -> voter.isIn(plan.membership().voters()))) {
+            agent.getCatalog()
+                    .callCatalog(
+                            new ClusterRequest.RecreateShard(
+                                    plan.getShardId(), NodeInfo.listIds(voters.subList(1, voters.size()))),
+                            _ -> {});
+        }
+        scheduleEstablishmentCheck(plan.getShardId());
+    }
+}

@@ -1,0 +1,91 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Role;
+import java.util.function.Consumer;
+
+/** Passes each request that one event loop receives to a shard's leader, to a replica's supervisor or to the agent. */
+final class RequestDispatcher implements Network.Receiver {
+    private final NodeLoop loop;
+    private final NodeAgent agent;
+
+    RequestDispatcher(NodeLoop loop) {
+        this.loop = loop;
+        agent = loop.getAgent();
+    }
+
+    @Override
+    public void onFrame(Peer sender, Slice bytes) {
+        RequestFrame frame = RequestFrame.CODEC.decode(bytes);
+        long callId = frame.callId();
+        Consumer<Response> responder = response ->
+                sender.send(FrameType.RESPONSE, ResponseFrame.CODEC.encode(new ResponseFrame(callId, response)));
+        if (!(frame.request() instanceof ClusterRequest request)) {
+            dispatchToLeader(frame.shardId(), frame.request(), sender.getRole(), responder);
+            return;
+        }
+        Failure refusal = Refusals.checkRole(request, sender.getRole(), request.getRequiredRole());
+        if (refusal == null) {
+            dispatchClusterRequest(frame.shardId(), request, sender.getRole(), responder);
+        } else {
+            responder.accept(refusal);
+        }
+    }
+
+    private void dispatchClusterRequest(int shardId, ClusterRequest request, Role role, Consumer<Response> responder) {
+        switch (request) {
+            case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, role, responder);
+            case ClusterRequest.Ping _,
+                    ClusterRequest.GetCachedPlan _,
+                    ClusterRequest.OfferLeadership _,
+                    ClusterRequest.RecoverReplica _ -> {
+                ShardSupervisor supervisor = loop.findSupervisor(shardId);
+                if (supervisor == null) {
+                    responder.accept(createRedirect(shardId));
+                } else {
+                    supervisor.onRequest(request, responder);
+                }
+            }
+            default ->
+                agent.submitRequest(
+                        request,
+                        role,
+                        response -> loop.getRouter().getLoop().execute(() -> responder.accept(response)));
+        }
+    }
+
+    private void dispatchToLeader(int shardId, Request request, Role role, Consumer<Response> responder) {
+        ShardSupervisor supervisor = loop.findSupervisor(shardId);
+        if (supervisor == null) {
+            responder.accept(createRedirect(shardId));
+            return;
+        }
+        if (request instanceof DataRequest) {
+            agent.reportMailboxTraffic();
+        }
+        supervisor.getShard().onRequest(request, role, responder);
+    }
+
+    private Response createRedirect(int shardId) {
+        Topology.ShardEntry entry = agent.getTopology().getSnapshot().getShard(shardId);
+        ClusterContact contact = agent.getDiscovery().getContact();
+        if (shardId == ShardIds.CATALOG && contact != null) {
+            return new Response.NotLeader(0, contact.catalog());
+        }
+        return new Response.NotLeader(0, entry == null ? null : entry.membership());
+    }
+}

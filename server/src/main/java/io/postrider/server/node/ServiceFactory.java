@@ -1,0 +1,19 @@
+package io.postrider.server.node;
+
+import io.postrider.core.log.ShardService;
+import io.postrider.core.shard.DataShard;
+import io.postrider.core.shard.ShardContext;
+
+/** Creates the state machines of a node. The simulator overrides it to observe them. */
+public interface ServiceFactory {
+    ServiceFactory DEFAULT = new ServiceFactory() {};
+
+    default ShardService createDataShard(ShardContext context) {
+        return new DataShard(context);
+    }
+
+    /** Applied to every replica, including those of the catalog and the directory. */
+    default ShardService decorateService(int shardId, ShardService service) {
+        return service;
+    }
+}

@@ -1,0 +1,250 @@
+package io.postrider.server.node;
+
+import io.postrider.core.log.ShardService;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one replica and the catalog informed of each other, and runs the leader's placement work. */
+final class ShardSupervisor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardSupervisor.class);
+    private static final int MIN_CHECK_INTERVAL_MS = 10;
+    private static final int MAX_CHECK_INTERVAL_MS = 1000;
+    private static final int PLAN_QUERY_INTERVAL_MS = 5000;
+    private static final int PEER_TIMEOUT_MS = 2000;
+    private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
+
+    private final NodeLoop loop;
+    private final NodeAgent agent;
+    private final EventLoop eventLoop;
+    private final Replica replica;
+    private final ShardService service;
+    private final HostedShard shard;
+    private final Stopwatch planAge;
+    private final Stopwatch leaderlessAge;
+    private @Nullable ShardPlan plan;
+
+    /** Non-null exactly while this replica leads. */
+    private @Nullable MembershipReconciler reconciler;
+
+    private volatile String waitReason = "starting replicas";
+    private Cancellable timer = Cancellable.NONE;
+    private int checkIntervalMs;
+    private long reportedVersion;
+    private int reportFailureCount;
+    private boolean isReporting;
+    private boolean isClosed;
+
+    ShardSupervisor(NodeLoop loop, Replica replica, ShardService service) {
+        this.loop = loop;
+        this.replica = replica;
+        this.service = service;
+        agent = loop.getAgent();
+        eventLoop = loop.getRouter().getLoop();
+        shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
+        planAge = new Stopwatch(eventLoop);
+        leaderlessAge = new Stopwatch(eventLoop);
+        plan = agent.getRegistration().findPlan(replica.getShardId());
+    }
+
+    HostedShard getShard() {
+        return shard;
+    }
+
+    /** May be called from any thread. */
+    String getWaitReason() {
+        return waitReason;
+    }
+
+    void close() {
+        isClosed = true;
+        timer.cancel();
+        service.close();
+    }
+
+    /** Checks at once, and then at growing intervals, because one event usually leads to the next. */
+    void scheduleCheck() {
+        timer.cancel();
+        checkIntervalMs = MIN_CHECK_INTERVAL_MS;
+        if (!isClosed) {
+            timer = eventLoop.schedule(0, TimeUnit.MILLISECONDS, this::runCheck);
+        }
+    }
+
+    void updatePlan(ShardPlan received) {
+        if (plan == null || plan.version() < received.version()) {
+            plan = received;
+            scheduleCheck();
+        }
+        loop.getHost().observeMembership(received.membership());
+    }
+
+    /** Starts a transfer to any voter that has caught up, and returns whether this replica still leads. */
+    boolean resignLeadership() {
+        if (reconciler != null) {
+            LeadershipTransfer.resignLeadership(replica, plan);
+        }
+        return shard.isLeader();
+    }
+
+    NodeReport.ReplicaReport buildReport() {
+        ReplicaStatus status = replica.getStatus();
+        return new NodeReport.ReplicaReport(
+                replica.getShardId(),
+                shard.isLeader(),
+                status.role() == ReplicaStatus.ReplicaRole.RECOVERING,
+                status.term(),
+                status.lastLogTerm(),
+                status.lastLogIndex(),
+                NodeInfo.listIds(replica.getMembership().voters()),
+                NodeInfo.listIds(MembershipReconciler.listSilentNodes(status)),
+                reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
+                status.waitReason());
+    }
+
+    void onRequest(ClusterRequest request, Consumer<Response> responder) {
+        switch (request) {
+            case ClusterRequest.Ping _ when shard.isLeader() -> responder.accept(Response.DONE);
+            case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
+            case ClusterRequest.OfferLeadership offer
+            when acceptsLeadership(offer.planVersion()) ->
+                service.prepareLeadership(() -> responder.accept(Response.DONE));
+            case ClusterRequest.RecoverReplica recovery
+            when replica.getStatus().waitReason() != null
+                    && replica.getStatus().lastLogTerm() == recovery.lastLogTerm() -> {
+                LOGGER.warn("Recovering shard {} on the operator's request: {}", replica.getShardId(), recovery.mode());
+                switch (recovery.mode()) {
+                    case TRUST_DISKS -> replica.trustDisk();
+                    case ACCEPT_DATA_LOSS -> replica.acceptDataLoss();
+                }
+                responder.accept(Response.DONE);
+            }
+            default -> responder.accept(shard.createRedirect());
+        }
+    }
+
+    private boolean acceptsLeadership(long planVersion) {
+        return !loop.isStopping()
+                && (plan == null
+                        || plan.version() <= planVersion
+                        || plan.getDesiredLeaderId() == agent.getConfig().node().id());
+    }
+
+    private void onLeadershipChanged() {
+        if (reconciler != null) {
+            reconciler.stop();
+        }
+        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica, shard) : null;
+        scheduleCheck();
+    }
+
+    private void runCheck() {
+        timer = eventLoop.schedule(checkIntervalMs, TimeUnit.MILLISECONDS, this::runCheck);
+        checkIntervalMs = Math.min(MAX_CHECK_INTERVAL_MS, checkIntervalMs * 5 / 4);
+        checkPeers(replica.getStatus());
+        if (agent.getRegistration().findPlan(replica.getShardId()) != null) {
+            planAge.restart();
+        } else if (planAge.getElapsedMs() >= PLAN_QUERY_INTERVAL_MS) {
+            planAge.restart();
+            queryPlan();
+        }
+        if (replica.getShardId() == ShardIds.CATALOG) {
+            agent.reportCatalogMembership(replica.getMembership());
+        }
+        if (reconciler != null) {
+            reconciler.reconcileShard(plan != null ? plan : createDefaultPlan());
+            reportMembership();
+        }
+    }
+
+    private void checkPeers(ReplicaStatus status) {
+        String reason = status.waitReason();
+        boolean isIrrelevant = plan != null && !plan.isEstablished();
+        waitReason = reason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + reason;
+        if (reason == null) {
+            leaderlessAge.restart();
+        }
+        List<NodeInfo> silentNodes = leaderlessAge.getElapsedMs() >= MembershipReconciler.SILENCE_TIMEOUT_MS
+                ? replica.getMembership().listMembers()
+                : MembershipReconciler.listSilentNodes(status);
+        if (!silentNodes.isEmpty()) {
+            agent.reportSilentNodes(silentNodes);
+        }
+    }
+
+    /** Lets a leader that has never seen a plan replace lost replicas, and change nothing else. */
+    private ShardPlan createDefaultPlan() {
+        return new ShardPlan(0, replica.getMembership(), true, 0, List.of(), List.of(), List.of());
+    }
+
+    /** A replica that the node's assignment lacks is either stale, or was added while the catalog was unavailable. */
+    private void queryPlan() {
+        int shardId = replica.getShardId();
+        List<NodeInfo> voters = replica.getMembership().voters();
+        loop.getCatalog().callCatalog(new ClusterRequest.GetPlan(shardId), response -> {
+            if (response instanceof Failure && !voters.isEmpty()) {
+                NodeInfo peer = agent.getAddresses()
+                        .resolveNode(voters.get(eventLoop.getRandom().nextInt(voters.size())));
+                loop.getRouter()
+                        .callNode(
+                                peer, shardId, new ClusterRequest.GetCachedPlan(), PEER_TIMEOUT_MS, this::onPlanResult);
+            }
+            onPlanResult(response);
+        });
+    }
+
+    private void onPlanResult(Response response) {
+        if (isClosed || !(response instanceof ClusterResponse.PlanResult result)) {
+            return;
+        }
+        ShardPlan received = result.plan();
+        if (received != null) {
+            updatePlan(received);
+        } else if (result.isAbandoned()) {
+            loop.getHost()
+                    .observeMembership(new Membership(replica.getShardId(), Long.MAX_VALUE, List.of(), List.of()));
+        }
+    }
+
+    private void reportMembership() {
+        Membership membership = replica.getMembership();
+        boolean isEstablished = plan != null && plan.isEstablished();
+        long knownVersion = Math.max(
+                reportedVersion,
+                plan != null && isEstablished ? plan.membership().version() : 0);
+        // A learner is promoted or removed soon, and each report makes the mirrors fetch the topology.
+        if (isReporting
+                || membership.version() <= knownVersion
+                || (isEstablished && !membership.learners().isEmpty())) {
+            return;
+        }
+        isReporting = true;
+        loop.getCatalog().callCatalog(new ClusterRequest.ReportMembership(membership), response -> {
+            if (response instanceof Failure) {
+                REPORT_BACKOFF.scheduleRetry(eventLoop, reportFailureCount++, () -> isReporting = false);
+            } else {
+                isReporting = false;
+                reportFailureCount = 0;
+                reportedVersion = membership.version();
+                scheduleCheck();
+            }
+        });
+    }
+}

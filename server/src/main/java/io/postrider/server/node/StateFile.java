@@ -1,0 +1,86 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.disk.MetadataFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A value that is saved off the event loop. Only the newest of several waiting values is written. */
+final class StateFile<T> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
+    private static final int RETRY_DELAY_MS = 5000;
+
+    private final LoopEnvironment environment;
+    private final MetadataFile file;
+    private final Codec<T> codec;
+    private final List<Runnable> callbacks = new ArrayList<>();
+    private @Nullable T waitingValue;
+    private boolean isWriting;
+
+    StateFile(LoopEnvironment environment, String name, Codec<T> codec) {
+        this.environment = environment;
+        this.codec = codec;
+        file = new MetadataFile(environment.disk(), "cluster-" + name);
+    }
+
+    /** Blocks. A damaged file counts as absent, because the cluster can supply its content again. */
+    @Nullable
+    T readValue() {
+        try {
+            Slice content = file.read();
+            return content == null ? null : codec.decode(content);
+        } catch (IOException exception) {
+            LOGGER.warn("Ignoring a cache: {}", exception.getMessage());
+            return null;
+        }
+    }
+
+    void writeValue(T value) {
+        waitingValue = value;
+        startWrite();
+    }
+
+    /** Runs {@code onDurable} once {@code value} or a later one is durable. */
+    void writeValue(T value, Runnable onDurable) {
+        callbacks.add(onDurable);
+        writeValue(value);
+    }
+
+    private void startWrite() {
+        T value = waitingValue;
+        if (isWriting || value == null) {
+            return;
+        }
+        isWriting = true;
+        waitingValue = null;
+        List<Runnable> coveredCallbacks = List.copyOf(callbacks);
+        callbacks.clear();
+        environment.bulkExecutor().execute(() -> {
+            try {
+                file.write(codec.encode(value));
+                environment.loop().execute(() -> {
+                    coveredCallbacks.forEach(Runnable::run);
+                    finishWrite();
+                });
+            } catch (IOException exception) {
+                LOGGER.warn("Cannot write {}: {}", file.name(), exception.getMessage());
+                environment.loop().execute(() -> {
+                    waitingValue = Objects.requireNonNullElse(waitingValue, value);
+                    environment.loop().schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::finishWrite);
+                });
+            }
+        });
+    }
+
+    private void finishWrite() {
+        isWriting = false;
+        startWrite();
+    }
+}

@@ -1,0 +1,163 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.routing.TopologySnapshot;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The process's copy of the topology, saved on disk. Mirrors keep it current. Other nodes fetch it when they first host
+ * a mailbox, from a mirror, and afterwards only the changes that they need.
+ *
+ * <p>Only {@link #getSnapshot} may be called off loop 0.
+ */
+final class TopologyCache {
+    private static final Codec<Topology> CODEC = Codec.of(Topology.class);
+    private static final int REFRESH_TIMEOUT_MS = 1000;
+    private static final int FIRST_FETCH_TIMEOUT_MS = 4000;
+    private static final int MIRROR_TIMEOUT_MS = 3000;
+    private static final int MAX_PREFETCH_DELAY_MS = 5000;
+    private static final int SAVE_DELAY_MS_PER_NODE = 5;
+
+    private final NodeAgent agent;
+    private final EventLoop loop;
+    private final StateFile<Topology> file;
+    private final CacheRefresher refresher;
+    private volatile TopologySnapshot snapshot = TopologySnapshot.EMPTY;
+    private long requiredVersion;
+    private boolean isPrefetchScheduled;
+    private boolean isSaveScheduled;
+
+    TopologyCache(NodeAgent agent, LoopEnvironment environment) {
+        this.agent = agent;
+        loop = environment.loop();
+        file = new StateFile<>(environment, "topology", CODEC);
+        refresher = new CacheRefresher(loop, this::fetchChanges, () -> snapshot.getVersion() < requiredVersion);
+        Topology saved = file.readValue();
+        if (saved != null) {
+            mergeChanges(saved);
+        }
+    }
+
+    TopologySnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    void refresh(Runnable onDone) {
+        refresher.awaitFetch(snapshot.getVersion() == 0 ? FIRST_FETCH_TIMEOUT_MS : REFRESH_TIMEOUT_MS, onDone);
+    }
+
+    void requireVersion(long version) {
+        requiredVersion = Math.max(requiredVersion, version);
+        refresher.catchUp();
+    }
+
+    /** Fills an empty cache soon, so that a later move does not depend on the catalog. */
+    void schedulePrefetch() {
+        if (!isPrefetchScheduled) {
+            isPrefetchScheduled = true;
+            loop.schedule(
+                    loop.getRandom().nextInt(MAX_PREFETCH_DELAY_MS), TimeUnit.MILLISECONDS, () -> requireVersion(1));
+        }
+    }
+
+    /** Hides process ids and paths from devices. */
+    Topology listChanges(long afterVersion, Role role) {
+        Topology changes = snapshot.listChanges(afterVersion);
+        List<Topology.NodeEntry> nodes = new ArrayList<>(changes.nodes());
+        if (role == Role.DEVICE) {
+            nodes.replaceAll(node -> new Topology.NodeEntry(
+                    node.info(),
+                    node.state(),
+                    new ProcessInfo(0, "", node.process().httpUrl())));
+        }
+        return new Topology(snapshot.getVersion(), agent.getConfig().validator().limits(), nodes, changes.shards());
+    }
+
+    private void fetchChanges(Consumer<Boolean> callback) {
+        Assignment assignment = agent.getRegistration().getAssignment();
+        if (snapshot.getVersion() == 0 && assignment != null && assignment.mirrorVersion() == 0) {
+            fetchFromMirror(() -> fetchFromCatalog(callback));
+        } else {
+            fetchFromCatalog(callback);
+        }
+    }
+
+    private void fetchFromCatalog(Consumer<Boolean> callback) {
+        agent.getCatalog().callCatalog(new ClusterRequest.ReadTopology(snapshot.getVersion()), response -> {
+            onResponse(response);
+            if (response instanceof Failure) {
+                fetchFromMirror(() -> callback.accept(false));
+            } else {
+                callback.accept(true);
+            }
+        });
+    }
+
+    private void fetchFromMirror(Runnable onDone) {
+        Assignment assignment = agent.getRegistration().getAssignment();
+        List<NodeInfo> mirrors = assignment == null
+                ? agent.getConfig().seeds()
+                : assignment.systemShards().stream()
+                        .flatMap(shard -> shard.voters().stream())
+                        .toList();
+        NodeInfo mirror = mirrors.get(loop.getRandom().nextInt(mirrors.size()));
+        agent.getRouter()
+                .callNode(
+                        mirror,
+                        ShardIds.CATALOG,
+                        new ClusterRequest.GetCachedTopology(snapshot.getVersion()),
+                        MIRROR_TIMEOUT_MS,
+                        response -> {
+                            onResponse(response);
+                            onDone.run();
+                        });
+    }
+
+    private void onResponse(Response response) {
+        if (!(response instanceof ClusterResponse.TopologyChanges(Topology changes))
+                || changes.version() <= snapshot.getVersion()) {
+            return;
+        }
+        mergeChanges(changes);
+        if (!isSaveScheduled) {
+            isSaveScheduled = true;
+            loop.schedule((long) SAVE_DELAY_MS_PER_NODE * snapshot.getNodes().size(), TimeUnit.MILLISECONDS, () -> {
+                isSaveScheduled = false;
+                file.writeValue(listChanges(0, Role.NODE));
+            });
+        }
+    }
+
+    private void mergeChanges(Topology changes) {
+        // Decoding gives each membership its own copies of its nodes, which would be most of the cache.
+        Map<NodeInfo, NodeInfo> sharedNodes = new HashMap<>();
+        for (Topology.NodeEntry node : changes.nodes()) {
+            sharedNodes.put(node.info(), node.info());
+        }
+        List<Topology.ShardEntry> shards = new ArrayList<>();
+        for (Topology.ShardEntry shard : changes.shards()) {
+            Membership membership = shard.membership().mapNodes(node -> sharedNodes.computeIfAbsent(node, _ -> node));
+            shards.add(new Topology.ShardEntry(membership, shard.preferredLeaderId()));
+        }
+        TopologySnapshot merged =
+                snapshot.merge(new Topology(changes.version(), changes.limits(), changes.nodes(), shards));
+        snapshot = merged;
+    }
+}
