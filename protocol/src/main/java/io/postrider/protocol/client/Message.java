@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 /** An accepted message. {@code offset} orders it in its mailbox, and {@code sequence} in its sender's channel. */
 public record Message(long offset, String sender, long sequence, long acceptedAtMs, EncodedValue body) {
     /** Reads one {@link EventRecord}. The body refers to the reader's array. */
-    static Message readRecord(long offset, ByteReader reader) {
+    public static Message readRecord(long offset, ByteReader reader) {
         byte[] array = reader.getArray();
         int start = reader.skip(EventRecord.HEADER_BYTES);
         int senderLength = LittleEndian.getInt(array, start + EventRecord.SENDER_LENGTH) & 0xffff;
