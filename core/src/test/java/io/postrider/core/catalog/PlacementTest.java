@@ -1,0 +1,108 @@
+package io.postrider.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+    private final CatalogFixture catalog = new CatalogFixture();
+
+    @Property(seed = "1", tries = 60)
+    void replicasAreIndependentAndNearest(@ForAll long seed, @ForAll FailureDomain domain) {
+        SplittableRandom random = new SplittableRandom(seed);
+        CatalogFixture fixture = new CatalogFixture();
+        List<NodeInfo> nodes = new ArrayList<>();
+        for (int site = 0; site < 8; site++) {
+            for (NodeInfo node :
+                    fixture.createSite("region-" + random.nextInt(4), "site-" + site, random.nextInt(1, 5))) {
+                nodes.addAll(List.of(node, fixture.createNode(node.region(), node.site(), node.machine())));
+            }
+        }
+        Collections.shuffle(nodes, random);
+        fixture.initializeCatalog(domain.selectIndependent(nodes), domain);
+        nodes.forEach(node -> fixture.joinNodes(List.of(node)));
+
+        assertThat(fixture.state.listShards())
+                .allMatch(shard ->
+                        domain.selectIndependent(fixture.listDesired(shard)).size() == 3);
+        for (NodeInfo owner : nodes) {
+            List<NodeInfo> replicas = fixture.listReplicaNodes(owner);
+            assertThat(replicas.getFirst()).isEqualTo(owner);
+            assertThat(fixture.listOwnedShardIds(owner))
+                    .map(owner::getLoopIndex)
+                    .containsExactlyInAnyOrder(0, 1);
+            for (Function<NodeInfo, String> label :
+                    List.<Function<NodeInfo, String>>of(NodeInfo::site, NodeInfo::region)) {
+                Predicate<NodeInfo> isNear = node -> label.apply(node).equals(label.apply(owner));
+                assertThat(replicas)
+                        .filteredOn(isNear)
+                        .hasSameSizeAs(domain.selectIndependent(
+                                nodes.stream().filter(isNear).toList()));
+            }
+        }
+    }
+
+    @Test
+    void loadIsBalancedOverSitesOfOneToThreeMachines() {
+        List<NodeInfo> nodes = joinSites(400);
+        assertThat(nodes)
+                .allSatisfy(node -> assertThat(catalog.state.listAssignedShards(node.id()))
+                        .filteredOn(shard -> ShardIds.isDataShard(shard.shardId()))
+                        .hasSizeBetween(node.loopCount(), 6 * node.loopCount()));
+        List<NodeInfo> systemReplicas = catalog.state.listSystemShards().stream()
+                .flatMap(shard -> catalog.listDesired(shard).stream())
+                .toList();
+        assertThat(systemReplicas).map(NodeInfo::machine).hasSize(27).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void joiningMachineChangesOnlyItsNeighbours() {
+        joinSites(100);
+        Map<Integer, List<Long>> before = new HashMap<>();
+        catalog.state
+                .listShards()
+                .forEach(shard -> before.put(shard.shardId(), shard.goal().desiredIds()));
+        catalog.joinNodes(catalog.createSite("region-2", "site-50", 1));
+        before.entrySet()
+                .removeIf(entry -> catalog.state
+                        .findShard(entry.getKey())
+                        .goal()
+                        .desiredIds()
+                        .equals(entry.getValue()));
+        assertThat(before.keySet()).hasSizeBetween(1, 8).allMatch(ShardIds::isDataShard);
+    }
+
+    @Test
+    void systemLeadersAreSpreadOverThreeMachines() {
+        List<NodeInfo> founders = catalog.createSite("region", "site", 3);
+        catalog.initializeCatalog(founders, FailureDomain.MACHINE);
+        assertThat(founders)
+                .allSatisfy(node -> assertThat(catalog.state.listSystemShards())
+                        .filteredOn(
+                                shard -> catalog.listDesired(shard).getFirst().equals(node))
+                        .hasSize(3));
+    }
+
+    private List<NodeInfo> joinSites(int siteCount) {
+        List<NodeInfo> nodes = new ArrayList<>();
+        for (int site = 0; site < siteCount; site++) {
+            nodes.addAll(catalog.createSite("region-" + (site % 4), "site-" + site, 1 + site % 3));
+        }
+        catalog.initializeCatalog(nodes.subList(0, 3), FailureDomain.MACHINE);
+        catalog.joinNodes(nodes);
+        return nodes;
+    }
+}

@@ -1,0 +1,83 @@
+package io.postrider.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DirectoryStateTest {
+    private static final int DATA_SHARD = ShardIds.FIRST_DATA_SHARD;
+
+    private final DirectoryState state = new DirectoryState(1);
+
+    @Test
+    void idsAreUniqueAcrossShardsAndRecreations() {
+        List<Long> mailboxIds = new ArrayList<>();
+        for (int shardId = 1; shardId <= ShardIds.DIRECTORY_COUNT; shardId++) {
+            DirectoryState shard = new DirectoryState(shardId);
+            for (int token = 0; token < 20; token++) {
+                mailboxIds.add(reserveName(shard, token, "rig").mailboxId());
+                deleteName(shard, "rig");
+            }
+        }
+        assertThat(mailboxIds).doesNotHaveDuplicates().allMatch(mailboxId -> mailboxId > 0);
+    }
+
+    @Test
+    void lateDuplicateDoesNotRecreateDeletedMailbox() {
+        reserveName(state, 1, "rig");
+        deleteName(state, "rig");
+        assertThat(reserveName(state, 1, "rig")).isNull();
+        assertThat(reserveName(state, 2, "rig")).isNotNull();
+    }
+
+    @Test
+    void creatingAnExistingNameChangesNothing() {
+        MailboxLocation location = reserveName(state, 1, "rig");
+        assertThat(reserveName(state, 2, "rig")).isEqualTo(location);
+        assertThat(state.getUnconfirmed(DATA_SHARD)).hasSize(1);
+    }
+
+    @Test
+    void snapshotKeepsUnconfirmedCreationsTokensAndCounter() {
+        MailboxLocation confirmed = reserveName(state, 1, "first");
+        MailboxLocation unconfirmed = reserveName(state, 2, "second");
+        state.applyCommand(1, new DirectoryCommand.ConfirmInstall(DATA_SHARD, confirmed.mailboxId()));
+        StateMachine.SnapshotSource source = state.beginSnapshot(8);
+        MailboxLocation later = reserveName(state, 3, "third");
+        state.applyCommand(1, new DirectoryCommand.ConfirmInstall(DATA_SHARD, later.mailboxId()));
+
+        DirectoryState restored = new DirectoryState(1);
+        StateMachine.SnapshotSink sink = restored.beginRestore();
+        for (Slice chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
+            sink.writeChunk(chunk);
+        }
+        assertThat(restored.isInstalled(confirmed)).isTrue();
+        assertThat(restored.isInstalled(unconfirmed)).isFalse();
+        assertThat(reserveName(restored, 2, "third")).isNull();
+        assertThat(reserveName(restored, 3, "third")).isEqualTo(later);
+    }
+
+    private static MailboxLocation reserveName(DirectoryState shard, long token, String name) {
+        shard.applyCommand(
+                1,
+                new DirectoryCommand.ReserveNames(
+                        token, List.of(new DirectoryRequest.NewMailbox(name, DATA_SHARD)), List.of(), null));
+        return shard.getNames().getLocation(name);
+    }
+
+    private static void deleteName(DirectoryState shard, String name) {
+        shard.applyCommand(
+                1,
+                new DirectoryCommand.ChangeLocations(
+                        List.of(),
+                        List.of(new DirectoryRequest.NamedLocation(
+                                name, shard.getNames().getLocation(name)))));
+    }
+}
