@@ -25,5 +25,23 @@
       <version>${graal.version}</version>
       <type>pom</type>
     </dependency>
+    <!-- The codec and the workers call GraalJS's runtime classes; see journal/script-engine.md. -->
+    <dependency>
+      <groupId>org.graalvm.js</groupId>
+      <artifactId>js-language</artifactId>
+      <version>${graal.version}</version>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Some tests allocate until they are stopped. -->
+          <argLine>${argLine} -Xmx768m</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -20,6 +20,7 @@ public final class ValueReader {
     private int position;
     private int limit;
     private @Nullable ShapeCache<ObjectShape> shapes;
+    private @Nullable ValueValidator validator;
 
     public ValueReader reset(byte[] bytes) {
         return reset(bytes, 0, bytes.length);
@@ -208,6 +209,12 @@ public final class ValueReader {
         return new TreeDecoder(this).readValue(0);
     }
 
+    /** Consumes the remaining input, which must be one valid value within {@code maxNestingDepth}. */
+    public void validateRemaining(int maxNestingDepth) {
+        validateNext(maxNestingDepth);
+        requireEnd();
+    }
+
     public void skipValue() {
         int tag = peekTag();
         switch (tag) {
@@ -219,10 +226,17 @@ public final class ValueReader {
                 if (tag >= ValueTag.SMALL_INTEGER) {
                     position++;
                 } else {
-                    new ValueValidator(this, Values.MAX_DEPTH).validateValue(0);
+                    validateNext(Values.MAX_DEPTH);
                 }
             }
         }
+    }
+
+    private void validateNext(int maxNestingDepth) {
+        if (validator == null) {
+            validator = new ValueValidator(this);
+        }
+        validator.validateNext(maxNestingDepth);
     }
 
     private int readTag() {

@@ -6,18 +6,26 @@ import java.util.Arrays;
 /** Consumes one value and checks its structure without building it. */
 final class ValueValidator {
     private final ValueReader reader;
-    private final int maxDepth;
+
     /** The positions of the values with identity, in ascending order. */
     private final IntArrayList startPositions = new IntArrayList();
     /** The positions of those that have not ended. */
     private final IntArrayList openPositions = new IntArrayList();
 
-    ValueValidator(ValueReader reader, int maxDepth) {
+    private int maxDepth;
+
+    ValueValidator(ValueReader reader) {
         this.reader = reader;
-        this.maxDepth = Math.min(maxDepth, Values.MAX_DEPTH);
     }
 
-    void validateValue(int depth) {
+    void validateNext(int maxNestingDepth) {
+        maxDepth = Math.min(maxNestingDepth, Values.MAX_DEPTH);
+        startPositions.clear();
+        openPositions.clear();
+        validateValue(0);
+    }
+
+    private void validateValue(int depth) {
         ValueType type = reader.peekType();
         if (type.hasIdentity()) {
             startPositions.add(reader.getPosition());

@@ -26,6 +26,8 @@ public final class Values {
     /** The nesting depth that no codec exceeds, whatever the cluster's {@code maxNestingDepth}. */
     public static final int MAX_DEPTH = 256;
 
+    private static final String DEPTH_VIOLATION = "value has a nesting depth of at least ";
+
     private Values() {}
 
     /** Throws {@link IllegalArgumentException} for an unsupported type or a cycle. */
@@ -47,17 +49,19 @@ public final class Values {
 
     /** Throws {@link MalformedDataException} unless {@code value} is one valid value within {@code maxNestingDepth}. */
     public static void validate(Slice value, int maxNestingDepth) {
-        ValueReader reader = new ValueReader().reset(value);
-        new ValueValidator(reader, maxNestingDepth).validateValue(0);
-        reader.requireEnd();
+        new ValueReader().reset(value).validateRemaining(maxNestingDepth);
     }
 
     /** Throws {@link MalformedDataException} if a container at {@code depth} (1 for the outermost) is too deep. */
     public static void checkDepth(int depth, int maxNestingDepth) {
         if (depth > maxNestingDepth) {
-            throw new MalformedDataException(
-                    "value has a nesting depth of at least " + depth + "; maxNestingDepth is " + maxNestingDepth);
+            throw new MalformedDataException(DEPTH_VIOLATION + depth + "; maxNestingDepth is " + maxNestingDepth);
         }
+    }
+
+    /** Returns whether {@code exception} reports a value that is too deep, and not invalid bytes. */
+    public static boolean isDepthViolation(MalformedDataException exception) {
+        return String.valueOf(exception.getMessage()).startsWith(DEPTH_VIOLATION);
     }
 
     /** Returns a complete briefcase as one encoded value. */

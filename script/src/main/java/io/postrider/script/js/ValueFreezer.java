@@ -1,0 +1,171 @@
+package io.postrider.script.js;
+
+import com.oracle.truffle.api.object.HiddenKey;
+import com.oracle.truffle.api.source.Source;
+import com.oracle.truffle.js.runtime.JSFrameUtil;
+import com.oracle.truffle.js.runtime.JSRealm;
+import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.array.TypedArray;
+import com.oracle.truffle.js.runtime.array.TypedArrayFactory;
+import com.oracle.truffle.js.runtime.builtins.JSArrayBuffer;
+import com.oracle.truffle.js.runtime.builtins.JSArrayBufferView;
+import com.oracle.truffle.js.runtime.builtins.JSArrayObject;
+import com.oracle.truffle.js.runtime.builtins.JSDateObject;
+import com.oracle.truffle.js.runtime.builtins.JSFunction;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionData;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import com.oracle.truffle.js.runtime.builtins.JSMapObject;
+import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
+import com.oracle.truffle.js.runtime.builtins.JSRegExpObject;
+import com.oracle.truffle.js.runtime.builtins.JSSetObject;
+import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
+import com.oracle.truffle.js.runtime.objects.JSObject;
+import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
+import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
+import com.oracle.truffle.js.runtime.objects.Null;
+import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
+import com.oracle.truffle.js.runtime.util.JSHashMap;
+import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
+
+/** Makes definitions and params deeply immutable, so that a handler has no state outside its briefcase. */
+final class ValueFreezer {
+    private static final HiddenKey GUARD_KEY = new HiddenKey("guard");
+    private static final Source GUARDS_SOURCE = ScriptResources.loadSource("guards.js");
+
+    private final JSRealm realm;
+    private final JSObject guards;
+
+    ValueFreezer(JSRealm realm) {
+        this.realm = realm;
+        guards = (JSObject) realm.getEnv().parsePublic(GUARDS_SOURCE).call();
+    }
+
+    /** Returns the prototype that an object had before this class gave it {@code prototype}. */
+    static Object skipGuard(Object prototype) {
+        return prototype instanceof JSObject guard && JSObjectUtil.hasHiddenProperty(guard, GUARD_KEY)
+                ? guard.getPrototypeOf()
+                : prototype;
+    }
+
+    /**
+     * Returns {@code value} frozen, or a read-only copy of it.
+     *
+     * @throws IllegalArgumentException if a part of {@code value} can hold state even when it is frozen
+     */
+    Object freezeValue(String path, Object value) {
+        return freezeNested(path, value, new IdentityHashMap<>());
+    }
+
+    private Object freezeNested(String path, Object value, IdentityHashMap<Object, Object> visited) {
+        if (!(value instanceof JSObject object)) {
+            return value;
+        }
+        if (object instanceof JSTypedArrayObject array && JsValues.isUint8Array(realm, array)) {
+            return visited.computeIfAbsent(array, key -> createReadOnlyCopy(array));
+        }
+        if (visited.put(object, object) != null) {
+            return object;
+        }
+        Object prototype = object instanceof JSProxyObject ? Null.instance : object.getPrototypeOf();
+        switch (object) {
+            case JSFunctionObject function -> {
+                checkFunction(path, function);
+                if (JSFunction.isBuiltin(function)) {
+                    function.setIntegrityLevel(true, true);
+                    return function;
+                }
+            }
+            case JSMapObject map
+            when prototype == realm.getMapPrototype() -> {
+                freezeEntries(path, map.getMap(), visited);
+                installGuard(path, map, "Map");
+            }
+            case JSSetObject set
+            when prototype == realm.getSetPrototype() -> {
+                freezeEntries(path, set.getMap(), visited);
+                installGuard(path, set, "Set");
+            }
+            case JSDateObject date when prototype == realm.getDatePrototype() -> installGuard(path, date, "Date");
+            case JSRegExpObject _ when prototype == realm.getRegExpPrototype() -> {}
+            case JSArrayObject _ when prototype == realm.getArrayPrototype() -> {}
+            // The "prototype" property of a generator function.
+            case JSOrdinaryObject _ when prototype == realm.getGeneratorObjectPrototype() -> {}
+            default -> {
+                if (!JsValues.isPlainObject(realm, object)) {
+                    throw createStateError(path, JsValues.describeValue(object));
+                }
+            }
+        }
+        freezeProperties(path, object, visited);
+        return object;
+    }
+
+    private void freezeProperties(String path, JSObject object, IdentityHashMap<Object, Object> visited) {
+        for (Object key : object.ownPropertyKeys()) {
+            PropertyDescriptor property = object.getOwnProperty(key);
+            String propertyPath = path + "." + key;
+            if (property.isAccessorDescriptor()) {
+                freezeNested(propertyPath, property.getGet(), visited);
+                freezeNested(propertyPath, property.getSet(), visited);
+                continue;
+            }
+            Object frozen = freezeNested(propertyPath, property.getValue(), visited);
+            if (frozen != property.getValue() && !JSObject.set(object, key, frozen)) {
+                throw createStateError(propertyPath, "a Uint8Array inside an object that is already frozen");
+            }
+        }
+        object.setIntegrityLevel(true, true);
+    }
+
+    private void freezeEntries(String path, JSHashMap entries, IdentityHashMap<Object, Object> visited) {
+        JSHashMap.Cursor cursor = entries.copy().getEntries();
+        entries.clear();
+        while (cursor.advance()) {
+            entries.put(freezeNested(path, cursor.getKey(), visited), freezeNested(path, cursor.getValue(), visited));
+        }
+    }
+
+    private static void checkFunction(String path, JSFunctionObject function) {
+        JSFunctionData data = function.getFunctionData();
+        if (data.isBound()) {
+            throw createStateError(path, "a bound function");
+        }
+        if (data.isClassConstructor()) {
+            throw createStateError(path, "a class");
+        }
+        if (function.getEnclosingFrame() != JSFrameUtil.NULL_MATERIALIZED_FRAME) {
+            throw createStateError(path, "a closure");
+        }
+    }
+
+    /** {@code Object.freeze} does not cover internal slots, so a prototype replaces the methods that change them. */
+    private void installGuard(String path, JSObject object, String className) {
+        JSObject guard = (JSObject) JSObject.get(guards, Strings.fromJavaString(className));
+        JSObjectUtil.putHiddenProperty(guard, GUARD_KEY, true);
+        if (!object.setPrototypeOf(guard)) {
+            throw createStateError(path, "a " + className + " that was passed to Object.freeze");
+        }
+    }
+
+    private Object createReadOnlyCopy(JSTypedArrayObject array) {
+        byte[] content = JsValues.getContent(array).copyBytes();
+        Object buffer = realm.getEnv().asGuestValue(ByteBuffer.wrap(content).asReadOnlyBuffer());
+        JSTypedArrayObject copy = JSArrayBufferView.createArrayBufferView(
+                realm.getContext(),
+                realm,
+                JSArrayBuffer.createInteropArrayBuffer(realm.getContext(), realm, buffer),
+                TypedArrayFactory.Uint8Array,
+                TypedArrayFactory.Uint8Array.createArrayType(TypedArray.BUFFER_TYPE_INTEROP, false, true),
+                0,
+                content.length);
+        copy.getArrayBuffer().preventExtensions(true);
+        copy.preventExtensions(true);
+        return copy;
+    }
+
+    private static IllegalArgumentException createStateError(String path, String description) {
+        return new IllegalArgumentException(
+                path + " is " + description + ", which can hold state outside the briefcase");
+    }
+}

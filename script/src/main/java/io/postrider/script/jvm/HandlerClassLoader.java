@@ -1,0 +1,121 @@
+package io.postrider.script.jvm;
+
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.script.worker.LimitExceededException;
+import io.postrider.script.worker.ScriptThread;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the classes of one Java group, and inserts safepoint polls so that the watchdog can stop their loops. */
+final class HandlerClassLoader extends ClassLoader {
+    static final String NAME = "handler";
+
+    private static final int MAX_EXPANDED_JAR_BYTES = 64 << 20;
+    private static final ClassDesc SCRIPT_THREAD = ClassDesc.of(ScriptThread.class.getName());
+
+    private final Map<String, byte[]> filesByPath = new HashMap<>();
+
+    /** Throws {@link IllegalArgumentException} if the source does not compile or the jar cannot be read. */
+    HandlerClassLoader(GroupCode code) {
+        super(NAME, HandlerClassLoader.class.getClassLoader());
+        if (code.language() == GroupCode.Language.JAVA_JAR) {
+            readJar(code.content());
+        } else {
+            SourceCompiler.compileSource(code.className(), new String(code.content(), StandardCharsets.UTF_8))
+                    .forEach((className, content) -> filesByPath.put(getClassPath(className), content));
+        }
+    }
+
+    boolean hasClass(String className) {
+        return filesByPath.containsKey(getClassPath(className));
+    }
+
+    /** The group's own classes take precedence over the node's libraries, except for the types of the handler API. */
+    @Override
+    protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        byte[] content = filesByPath.get(getClassPath(name));
+        if (content == null || name.startsWith("io.postrider.protocol.") || name.equals(ScriptThread.class.getName())) {
+            return super.loadClass(name, resolve);
+        }
+        Class<?> loaded = findLoadedClass(name);
+        if (loaded != null) {
+            return loaded;
+        }
+        ClassFile classFile =
+                ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.ofResourceParsing(this)));
+        byte[] instrumented = classFile.transformClass(
+                classFile.parse(content),
+                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(PollInserter::new)));
+        return defineClass(name, instrumented, 0, instrumented.length);
+    }
+
+    @Override
+    public @Nullable InputStream getResourceAsStream(String name) {
+        byte[] content = filesByPath.get(name);
+        return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
+    }
+
+    private void readJar(byte[] jar) {
+        int remainingBytes = MAX_EXPANDED_JAR_BYTES;
+        try (ZipInputStream stream = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = stream.getNextEntry(); entry != null; entry = stream.getNextEntry()) {
+                byte[] content = stream.readNBytes(remainingBytes + 1);
+                remainingBytes -= content.length;
+                if (remainingBytes < 0) {
+                    throw new LimitExceededException("jar expands to more than " + MAX_EXPANDED_JAR_BYTES + " bytes");
+                }
+                filesByPath.put(entry.getName(), content);
+            }
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("cannot read the jar: " + exception.getMessage(), exception);
+        }
+    }
+
+    private static String getClassPath(String className) {
+        return className.replace('.', '/') + ".class";
+    }
+
+    /** Polls at method entry, for recursion, and before each backward branch, for loops. */
+    private static final class PollInserter implements CodeTransform {
+        private final Set<Label> earlierLabels = new HashSet<>();
+
+        @Override
+        public void atStart(CodeBuilder builder) {
+            insertPoll(builder);
+        }
+
+        @Override
+        public void accept(CodeBuilder builder, CodeElement element) {
+            if (element instanceof LabelTarget target) {
+                earlierLabels.add(target.label());
+            } else if (element instanceof BranchInstruction branch && earlierLabels.contains(branch.target())) {
+                insertPoll(builder);
+            }
+            builder.with(element);
+        }
+
+        private static void insertPoll(CodeBuilder builder) {
+            builder.invokestatic(SCRIPT_THREAD, "pollSafepoint", ConstantDescs.MTD_void);
+        }
+    }
+}

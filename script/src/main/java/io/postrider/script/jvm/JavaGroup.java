@@ -1,0 +1,142 @@
+package io.postrider.script.jvm;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.handler.HandlerGroup;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.value.ValueReader;
+import io.postrider.protocol.value.ValueWriter;
+import io.postrider.protocol.value.Values;
+import io.postrider.script.worker.LimitExceededException;
+import io.postrider.script.worker.LiveGroup;
+import io.postrider.script.worker.MessageRecord;
+import io.postrider.script.worker.RunMonitor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A Java group in a slot. */
+final class JavaGroup extends LiveGroup {
+    private static final Object NOT_DECODED = new Object();
+
+    final String mailbox;
+    Object briefcase = NOT_DECODED;
+
+    private final JavaContext context;
+    private final HandlerGroup<Object> handlers;
+
+    JavaGroup(JavaContext context, HandlerGroup<Object> handlers, String mailbox, GroupDefinition definition) {
+        super(definition);
+        this.context = context;
+        this.handlers = handlers;
+        this.mailbox = mailbox;
+    }
+
+    @Override
+    protected void runMessage(MessageRecord record) {
+        RunMonitor monitor = beginRun();
+        decodeBriefcase();
+        handlers.onMessage(new JavaMessage(record, context.reader, context.bodyFields), context);
+        monitor.endRun();
+    }
+
+    @Override
+    protected void runEvent(Handler handler, String timerName) {
+        RunMonitor monitor = beginRun();
+        switch (handler) {
+            case ATTACH ->
+                briefcase = handlers.createBriefcase(
+                        context.reader.reset(getParams(getDefinition())).readValue());
+            case REPLACE -> briefcase = handlers.migrateBriefcase(readCommitted());
+            default -> decodeBriefcase();
+        }
+        switch (handler) {
+            case ATTACH -> handlers.onAttach(context);
+            case TIMER -> handlers.onTimer(timerName, context);
+            case ARRIVAL -> handlers.onArrival(context);
+            case FAILOVER -> handlers.onFailover(context);
+            case DETACH -> handlers.onDetach(context);
+            case MESSAGE, REPLACE -> {}
+        }
+        monitor.endRun();
+    }
+
+    @Override
+    protected @Nullable BriefcaseChange commitBriefcase() {
+        if (briefcase == NOT_DECODED) {
+            return null;
+        }
+        BriefcaseChange previous = getCommitted();
+        BriefcaseChange complete = commitComplete(encodeBriefcase());
+        return previous instanceof BriefcaseChange.Patch before && complete instanceof BriefcaseChange.Patch after
+                ? computeDifference(before, after)
+                : complete;
+    }
+
+    @Override
+    protected void discardBriefcase() {
+        briefcase = NOT_DECODED;
+    }
+
+    private RunMonitor beginRun() {
+        context.setGroup(this);
+        RunMonitor monitor = context.runContext.getMonitor();
+        monitor.beginJavaRun();
+        return monitor;
+    }
+
+    private void decodeBriefcase() {
+        if (briefcase == NOT_DECODED) {
+            briefcase = handlers.readBriefcase(readCommitted());
+        }
+    }
+
+    private ValueReader readCommitted() {
+        return context.reader.reset(Values.encodeBriefcase(getCommitted()));
+    }
+
+    private byte[] encodeBriefcase() {
+        ValueWriter writer = new ValueWriter();
+        RunMonitor monitor = beginRun();
+        handlers.writeBriefcase(briefcase, writer);
+        monitor.endRun();
+        byte[] value = writer.toByteArray();
+        if (value.length > context.limits.maxBriefcaseBytes()) {
+            throw new LimitExceededException("briefcase has " + value.length + " bytes; maxBriefcaseBytes is "
+                    + context.limits.maxBriefcaseBytes());
+        }
+        try {
+            context.validateValue(value);
+        } catch (MalformedDataException exception) {
+            throw new IllegalArgumentException(
+                    "writeBriefcase did not write one valid value: " + exception.getMessage(), exception);
+        }
+        return value;
+    }
+
+    /** Returns the changed keys, null if there is none, or {@code after} if a patch cannot express its key order. */
+    private static @Nullable BriefcaseChange computeDifference(
+            BriefcaseChange.Patch before, BriefcaseChange.Patch after) {
+        Map<String, byte[]> patched = Values.collectFields(before);
+        Map<String, byte[]> expected = Values.collectFields(after);
+        List<BriefcaseChange.KeyChange> changes = new ArrayList<>();
+        for (String key : patched.keySet()) {
+            if (!expected.containsKey(key)) {
+                changes.add(new BriefcaseChange.KeyChange(key, null));
+            }
+        }
+        patched.keySet().retainAll(expected.keySet());
+        expected.forEach((key, value) -> {
+            if (!Arrays.equals(patched.put(key, value), value)) {
+                changes.add(new BriefcaseChange.KeyChange(key, value));
+            }
+        });
+        if (!List.copyOf(patched.keySet()).equals(List.copyOf(expected.keySet()))) {
+            return after;
+        }
+        return changes.isEmpty() ? null : new BriefcaseChange.Patch(false, changes);
+    }
+}

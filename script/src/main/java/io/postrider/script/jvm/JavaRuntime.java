@@ -1,0 +1,99 @@
+package io.postrider.script.jvm;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.handler.HandlerGroup;
+import io.postrider.protocol.model.Limits;
+import io.postrider.script.worker.LanguageRuntime;
+import io.postrider.script.worker.LiveGroup;
+import io.postrider.script.worker.RecentCache;
+import io.postrider.script.worker.RunContext;
+import io.postrider.script.worker.RunMonitor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** One thread's runtime for Java groups. */
+public final class JavaRuntime implements LanguageRuntime {
+    private static final int MAX_FRAME_COUNT = 10;
+
+    private final RecentCache<String, HandlerClassLoader> loadersByCodeHash;
+    private final JavaContext context;
+    private final RunMonitor monitor;
+    /** An entry lasts while a shard or a slot refers to its definition. */
+    private final Map<GroupDefinition, HandlerGroup<Object>> instances = new WeakHashMap<>();
+
+    private JavaRuntime(
+            RecentCache<String, HandlerClassLoader> loadersByCodeHash, Limits limits, RunContext runContext) {
+        this.loadersByCodeHash = loadersByCodeHash;
+        context = new JavaContext(runContext, limits);
+        monitor = runContext.getMonitor();
+    }
+
+    /** Returns a factory of runtimes that share their loaded classes. */
+    public static Function<RunContext, JavaRuntime> createFactory(Limits limits) {
+        RecentCache<String, HandlerClassLoader> loadersByCodeHash = new RecentCache<>(32);
+        return runContext -> new JavaRuntime(loadersByCodeHash, limits, runContext);
+    }
+
+    @Override
+    public LiveGroup createGroup(String mailbox, GroupDefinition definition) {
+        return new JavaGroup(context, instances.computeIfAbsent(definition, this::instantiate), mailbox, definition);
+    }
+
+    @Override
+    public String formatStack(Throwable failure, GroupDefinition definition) {
+        return Arrays.stream(failure.getStackTrace())
+                .filter(frame -> HandlerClassLoader.NAME.equals(frame.getClassLoaderName()))
+                .limit(MAX_FRAME_COUNT)
+                .map(frame -> "    at "
+                        + new StackTraceElement(
+                                frame.getClassName(),
+                                frame.getMethodName(),
+                                frame.getFileName(),
+                                frame.getLineNumber()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    @SuppressWarnings("unchecked")
+    private HandlerGroup<Object> instantiate(GroupDefinition definition) {
+        HandlerClassLoader loader =
+                loadersByCodeHash.get(definition.codeHash(), () -> new HandlerClassLoader(definition.code()));
+        String className = definition.code().className();
+        String subject = "class '" + className + "' of group '" + definition.name() + "'";
+        if (!loader.hasClass(className)) {
+            throw new IllegalArgumentException(subject + " is not in the group's code");
+        }
+        try {
+            Class<?> type = loader.loadClass(className);
+            checkClass(subject, type);
+            monitor.beginJavaRun();
+            Object instance = type.getConstructor().newInstance();
+            monitor.endRun();
+            return (HandlerGroup<Object>) instance;
+        } catch (InvocationTargetException | ExceptionInInitializerError failure) {
+            throw new IllegalArgumentException(subject + " failed to initialize: " + failure.getCause(), failure);
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalArgumentException(
+                    subject + " must be public, with a public constructor without parameters", exception);
+        }
+    }
+
+    private static void checkClass(String subject, Class<?> type) {
+        if (!HandlerGroup.class.isAssignableFrom(type)) {
+            throw new IllegalArgumentException(subject + " does not implement " + HandlerGroup.class.getName());
+        }
+        for (Class<?> declaring = type; declaring != null; declaring = declaring.getSuperclass()) {
+            for (Field field : declaring.getDeclaredFields()) {
+                if (!Modifier.isFinal(field.getModifiers()) && !field.isSynthetic()) {
+                    throw new IllegalArgumentException(subject + " has the non-final field '" + field.getName()
+                            + "'; state belongs in the briefcase");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.postrider.script.worker;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Runs one {@link WorkBatch} within its time slices. */
+final class BatchJob implements Job {
+    private static final int TASK_TICKS = 2;
+    private static final int BATCH_TICKS = 7;
+
+    private final WorkBatch batch;
+    private final NodeInfo location;
+    private final Runnable onComplete;
+    private final Int2ObjectOpenHashMap<LoadFailure> loadFailures = new Int2ObjectOpenHashMap<>(0);
+    private int taskIndex;
+    private int completedCount;
+    /** The slot that is being loaded, or -1. */
+    private int loadingSlot = -1;
+
+    private record LoadFailure(Throwable cause, GroupDefinition definition) {}
+
+    BatchJob(WorkBatch batch, NodeInfo location, Runnable onComplete) {
+        this.batch = batch;
+        this.location = location;
+        this.onComplete = onComplete;
+    }
+
+    @Override
+    public void run(Workspace workspace) {
+        workspace.getContext().setLocation(location);
+        for (int index = 0; index < batch.unloads.size(); index++) {
+            workspace.unloadGroup(batch.unloads.getInt(index));
+        }
+        loadGroups(workspace);
+        Watchdog watchdog = workspace.getWatchdog();
+        int startTick = watchdog.getTickCount();
+        for (; taskIndex < batch.getTaskCount(); taskIndex++) {
+            startTask(
+                    workspace,
+                    batch.getTask(taskIndex),
+                    taskIndex > 0 && watchdog.getTickCount() - startTick >= BATCH_TICKS);
+        }
+    }
+
+    /** The thread's slots are lost. The results of earlier tasks stay valid, and later ones are preempted. */
+    @Override
+    public void recordAbort(Throwable cause) {
+        for (int index = taskIndex; index < batch.getTaskCount(); index++) {
+            boolean wasRunning = loadingSlot < 0 ? index == taskIndex : batch.getTask(index).slot == loadingSlot;
+            batch.results.add(wasRunning ? createFailure(index, cause, "") : new TaskResult.Preempted(index, 0));
+        }
+    }
+
+    @Override
+    public void complete() {
+        onComplete.run();
+    }
+
+    private void loadGroups(Workspace workspace) {
+        // A definition that times out while it is evaluated must not do so once per slot.
+        Map<GroupDefinition, LoadFailure> failuresByDefinition = new HashMap<>();
+        for (WorkBatch.Load load : batch.loads) {
+            loadingSlot = load.slot();
+            LoadFailure failure = failuresByDefinition.isEmpty() ? null : failuresByDefinition.get(load.definition());
+            try {
+                if (failure == null) {
+                    workspace.loadGroup(load);
+                    continue;
+                }
+            } catch (Throwable cause) {
+                failure = new LoadFailure(workspace.abortRun(cause), load.definition());
+                failuresByDefinition.put(load.definition(), failure);
+            }
+            workspace.unloadGroup(load.slot());
+            loadFailures.put(load.slot(), failure);
+        }
+        loadingSlot = -1;
+    }
+
+    private void startTask(Workspace workspace, WorkBatch.Task task, boolean isLate) {
+        completedCount = 0;
+        LiveGroup group = workspace.getGroup(task.slot);
+        if (group == null) {
+            LoadFailure failure = loadFailures.get(task.slot);
+            batch.results.add(
+                    failure == null
+                            ? new TaskResult.Preempted(taskIndex, 0)
+                            : createFailure(
+                                    taskIndex,
+                                    failure.cause,
+                                    workspace.formatStack(failure.cause, failure.definition)));
+        } else if (isLate) {
+            batch.results.add(new TaskResult.Deferred(taskIndex));
+        } else {
+            try {
+                runTask(workspace, task, group);
+            } catch (Throwable thrown) {
+                // The briefcase goes first, because it may be what filled the heap.
+                group.discardBriefcase();
+                Throwable failure = workspace.abortRun(thrown);
+                workspace.unloadGroup(task.slot);
+                batch.results.add(
+                        createFailure(taskIndex, failure, workspace.formatStack(failure, group.getDefinition())));
+            }
+        }
+    }
+
+    private TaskResult createFailure(int index, Throwable failure, String stack) {
+        return failure instanceof RunStoppedError stop && stop.isPreemption()
+                ? new TaskResult.Preempted(index, completedCount)
+                : new TaskResult.Failed(index, completedCount, FailureText.describeFailure(failure), stack);
+    }
+
+    private void runTask(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
+        RunContext context = workspace.getContext();
+        context.getMonitor().setTimeoutMs(group.getDefinition().timeoutMs());
+        if (task.handler == Handler.MESSAGE) {
+            runMessages(workspace, task, group);
+        } else if (task.runCount > 0) {
+            if (task.handler == Handler.ATTACH) {
+                group.setCommitted(null);
+            }
+            context.setNowMs(task.nowMs);
+            group.runEvent(task.handler, task.timerName);
+            completedCount = 1;
+        }
+        if (task.mustCommit
+                || completedCount < task.runCount
+                || !context.getEffects().isEmpty()) {
+            BriefcaseChange change = group.commitBriefcase();
+            batch.results.add(new TaskResult.Committed(
+                    taskIndex, completedCount, change, context.getEffects().takeEffects()));
+            if (task.handler != Handler.MESSAGE && task.handler != Handler.TIMER) {
+                // These events reach idle mailboxes too, and the encoded briefcase is much smaller.
+                group.releaseBriefcase();
+            }
+        }
+    }
+
+    private void runMessages(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
+        RunContext context = workspace.getContext();
+        Watchdog watchdog = workspace.getWatchdog();
+        byte[] records = batch.records.getArray();
+        int position = task.recordPosition;
+        int startTick = watchdog.getTickCount();
+        while (completedCount < task.runCount) {
+            MessageRecord message = new MessageRecord(records, position, task.firstOffset + completedCount);
+            context.setNowMs(message.getAcceptedAtMs());
+            group.runMessage(message);
+            position += message.getLength();
+            completedCount++;
+            if (watchdog.getTickCount() - startTick >= TASK_TICKS
+                    || !context.getEffects().tryBeginRun()) {
+                return;
+            }
+        }
+    }
+}

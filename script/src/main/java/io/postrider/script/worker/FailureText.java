@@ -1,0 +1,31 @@
+package io.postrider.script.worker;
+
+import com.oracle.truffle.api.exception.AbstractTruffleException;
+import io.postrider.protocol.codec.MalformedDataException;
+
+/** The text with which a failure of user code is reported. */
+public final class FailureText {
+    private static final int MAX_LENGTH = 2000;
+
+    private FailureText() {}
+
+    public static String truncate(String text) {
+        return text.length() > MAX_LENGTH ? text.substring(0, MAX_LENGTH) + "..." : text;
+    }
+
+    static String describeFailure(Throwable failure) {
+        return truncate(
+                switch (failure) {
+                    case StackOverflowError _ -> "stack overflow: maximum call stack size exceeded";
+                    case OutOfMemoryError _ -> "run is out of memory: " + failure.getMessage();
+                    case RunStoppedError _,
+                            LimitExceededException _,
+                            MalformedDataException _,
+                            AbstractTruffleException _ -> String.valueOf(failure.getMessage());
+                    default ->
+                        failure.getClass() == IllegalArgumentException.class && failure.getMessage() != null
+                                ? failure.getMessage()
+                                : failure.toString();
+                });
+    }
+}

@@ -1,0 +1,46 @@
+package io.postrider.script.worker;
+
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.util.List;
+import java.util.Objects;
+
+/** Estimates how much of the heap has outlived a garbage collection. */
+final class HeapMeter {
+    static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    private static final List<GarbageCollectorMXBean> COLLECTORS =
+            ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
+    private static final List<String> HEAP_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP)
+            .map(MemoryPoolMXBean::getName)
+            .toList();
+
+    private HeapMeter() {}
+
+    /** Returns the heap usage after the latest collection. */
+    static long getRetainedBytes() {
+        long retainedBytes = 0;
+        long latestEndTime = -1;
+        for (GarbageCollectorMXBean collector : COLLECTORS) {
+            GcInfo collection = collector.getLastGcInfo();
+            if (collection != null && collection.getEndTime() >= latestEndTime) {
+                long usedBytes = HEAP_POOLS.stream()
+                        .map(collection.getMemoryUsageAfterGc()::get)
+                        .filter(Objects::nonNull)
+                        .mapToLong(MemoryUsage::getUsed)
+                        .sum();
+                // The beans for the pauses of a concurrent collector report no usage.
+                if (usedBytes > 0) {
+                    retainedBytes = usedBytes;
+                    latestEndTime = collection.getEndTime();
+                }
+            }
+        }
+        return retainedBytes;
+    }
+}

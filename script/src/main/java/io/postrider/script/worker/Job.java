@@ -1,0 +1,12 @@
+package io.postrider.script.worker;
+
+/** Work that runs user code on a {@link ScriptExecutor}. */
+interface Job {
+    void run(Workspace workspace);
+
+    /** Records the outcome of a {@link #run} that threw, or that will not return in time. Any thread may call it. */
+    void recordAbort(Throwable cause);
+
+    /** Delivers the outcome. It is called once, after {@link #run} returned or after {@link #recordAbort}. */
+    void complete();
+}

@@ -1,0 +1,100 @@
+package io.postrider.script.worker;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ClassLoadingMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watchdog's accounting for a run that it has seen on two ticks. Time is the thread's CPU time, so a paused process
+ * or a busy core uses none; a Java handler is also charged for the ticks on which it is blocked.
+ */
+final class LongRun {
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private static final ClassLoadingMXBean CLASS_LOADING = ManagementFactory.getClassLoadingMXBean();
+    private static final long PREEMPTION_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    /** The first use of a built-in on a cold JVM can cost more than the whole timeout. */
+    private static final long MAX_CLASS_LOADING_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final RunMonitor monitor;
+    private final long runId;
+    private final long threadId;
+    private final long startAllocatedBytes;
+    private long minRetainedBytes = HeapMeter.getRetainedBytes();
+    private long lastCpuNs;
+    private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
+    private long elapsedNs;
+    private long classLoadingNs;
+    private long stoppedAtNs;
+    private @Nullable RunStoppedError stop;
+
+    LongRun(RunMonitor monitor, long runId) {
+        this.monitor = monitor;
+        this.runId = runId;
+        threadId = monitor.getThread().threadId();
+        lastCpuNs = THREADS.getThreadCpuTime(threadId);
+        startAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
+    }
+
+    /** Accounts for one tick, and stops the run if it exceeds a limit. */
+    void update(boolean preemptive) {
+        long cpuNs = THREADS.getThreadCpuTime(threadId);
+        long chargeNs = Math.max(cpuNs - lastCpuNs, RunMonitor.isJavaRun(runId) && isBlocked() ? Watchdog.TICK_NS : 0);
+        long classCount = CLASS_LOADING.getTotalLoadedClassCount();
+        elapsedNs += chargeNs;
+        classLoadingNs += classCount == lastClassCount ? 0 : chargeNs;
+        lastCpuNs = cpuNs;
+        lastClassCount = classCount;
+        if (stop != null) {
+            return;
+        }
+        int timeoutMs = monitor.getTimeoutMs();
+        String memoryViolation = findMemoryViolation();
+        if (memoryViolation != null) {
+            stopRun(memoryViolation, false);
+        } else if (elapsedNs - Math.min(classLoadingNs, MAX_CLASS_LOADING_NS)
+                > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
+            stopRun(
+                    "run timed out after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs) + " ms; timeoutMs is "
+                            + timeoutMs,
+                    false);
+        } else if (preemptive && elapsedNs - Math.min(classLoadingNs, 4 * PREEMPTION_NS) > PREEMPTION_NS) {
+            stopRun("run exceeded its time slice", true);
+        }
+    }
+
+    /** Returns the stop request if the run has ignored it for {@code durationNs}. */
+    @Nullable
+    RunStoppedError findIgnoredStop(long durationNs) {
+        return elapsedNs - stoppedAtNs > durationNs + Math.min(classLoadingNs, MAX_CLASS_LOADING_NS) ? stop : null;
+    }
+
+    /** Garbage is not limited. A run is stopped if the retained heap grows and the run allocated that much itself. */
+    private @Nullable String findMemoryViolation() {
+        long limitBytes = Math.max(HeapMeter.MAX_HEAP_BYTES / 8, (HeapMeter.MAX_HEAP_BYTES - minRetainedBytes) / 4);
+        long allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
+        if (allocatedBytes <= limitBytes) {
+            return null;
+        }
+        long retainedBytes = HeapMeter.getRetainedBytes();
+        minRetainedBytes = Math.min(minRetainedBytes, retainedBytes);
+        long growthBytes = Math.min(allocatedBytes, retainedBytes - minRetainedBytes);
+        return growthBytes <= limitBytes
+                ? null
+                : "run is out of memory: it retained " + (growthBytes >> 20)
+                        + " MiB; the limit for one run on this node is " + (limitBytes >> 20) + " MiB";
+    }
+
+    private boolean isBlocked() {
+        ThreadInfo info = THREADS.getThreadInfo(threadId);
+        return info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
+    }
+
+    private void stopRun(String reason, boolean preemption) {
+        stop = new RunStoppedError(reason, preemption);
+        stoppedAtNs = elapsedNs;
+        monitor.requestStop(runId, reason, preemption);
+    }
+}

@@ -1,0 +1,49 @@
+package io.postrider.script.worker;
+
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import java.nio.charset.StandardCharsets;
+
+/** A view of one message in the {@link EventRecord} layout, which starts at {@code position} of {@code array}. */
+public record MessageRecord(byte[] array, int position, long offset) {
+    public int getLength() {
+        return LittleEndian.getInt(array, position + EventRecord.LENGTH);
+    }
+
+    public long getAcceptedAtMs() {
+        return LittleEndian.getLong(array, position + EventRecord.ACCEPTED_AT_MS);
+    }
+
+    public long getSequence() {
+        return LittleEndian.getLong(array, position + EventRecord.SEQUENCE);
+    }
+
+    public int getSenderPosition() {
+        return position + EventRecord.HEADER_BYTES;
+    }
+
+    public int getSenderLength() {
+        return readUnsignedShort(EventRecord.SENDER_LENGTH);
+    }
+
+    public String decodeSender() {
+        return new String(array, getSenderPosition(), getSenderLength(), StandardCharsets.UTF_8);
+    }
+
+    public int getBodyPosition() {
+        return getSenderPosition() + getSenderLength();
+    }
+
+    public int getBodyLength() {
+        return position + getLength() - getBodyPosition();
+    }
+
+    boolean isMessage() {
+        return readUnsignedShort(EventRecord.KIND) == Handler.MESSAGE.ordinal();
+    }
+
+    private int readUnsignedShort(int field) {
+        return (array[position + field] & 0xff) | ((array[position + field + 1] & 0xff) << 8);
+    }
+}

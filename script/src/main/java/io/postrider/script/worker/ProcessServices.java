@@ -1,0 +1,16 @@
+package io.postrider.script.worker;
+
+import io.postrider.protocol.model.Limits;
+import java.util.function.Function;
+
+/**
+ * What all script threads of a process share.
+ *
+ * @param javaScript creates a thread's JavaScript runtime, on that thread
+ * @param java creates a thread's runtime for Java handlers
+ */
+public record ProcessServices(
+        Limits limits,
+        Watchdog watchdog,
+        Function<RunContext, ? extends LanguageRuntime.WithControllers> javaScript,
+        Function<RunContext, ? extends LanguageRuntime> java) {}

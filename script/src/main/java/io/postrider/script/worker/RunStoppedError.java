@@ -1,0 +1,18 @@
+package io.postrider.script.worker;
+
+/** Unwinds a run that the watchdog stopped. JavaScript can neither catch it nor run {@code finally} blocks for it. */
+public final class RunStoppedError extends Error {
+    private static final long serialVersionUID = 1;
+
+    private final boolean preemption;
+
+    RunStoppedError(String message, boolean preemption) {
+        super(message);
+        this.preemption = preemption;
+    }
+
+    /** Returns whether the run was stopped for the sake of others, and not for exceeding a limit. */
+    boolean isPreemption() {
+        return preemption;
+    }
+}

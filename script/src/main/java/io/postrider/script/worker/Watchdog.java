@@ -1,0 +1,93 @@
+package io.postrider.script.worker;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One thread per process that supervises all runs and keeps a coarse clock. It sleeps while no job runs. */
+public final class Watchdog implements AutoCloseable {
+    static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
+    private static final int MAX_ABANDONED_THREADS = 8;
+
+    private final List<ScriptThread> threads = new CopyOnWriteArrayList<>();
+    private final Thread thread =
+            Thread.ofPlatform().name("script-watchdog").daemon().unstarted(this::runTicks);
+    private final AtomicInteger tickCount = new AtomicInteger();
+    private volatile boolean sleeping;
+    private volatile boolean closed;
+
+    public Watchdog() {
+        thread.start();
+    }
+
+    /** Returns a count that advances every {@link #TICK_NS} while a job runs. It is cheaper than a system clock. */
+    int getTickCount() {
+        return tickCount.get();
+    }
+
+    void addThread(ScriptThread scriptThread) {
+        threads.add(scriptThread);
+    }
+
+    void removeThread(ScriptThread scriptThread) {
+        threads.remove(scriptThread);
+        if (closed) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Beyond this bound, an executor waits for its uninterruptible run, so that such runs cannot take every core. */
+    boolean canAbandonThread() {
+        return threads.stream().filter(ScriptThread::isAbandoned).count() < MAX_ABANDONED_THREADS;
+    }
+
+    /** Must follow the write that marks a thread as busy. */
+    void wakeUp() {
+        if (sleeping) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Closes all executors. The watchdog ends after their threads. */
+    @Override
+    public void close() {
+        closed = true;
+        threads.forEach(scriptThread -> scriptThread.getExecutor().close());
+        LockSupport.unpark(thread);
+    }
+
+    private void runTicks() {
+        // Loads the management classes now, and not while the first long run holds up other groups.
+        HeapMeter.getRetainedBytes();
+        while (!closed || !threads.isEmpty()) {
+            try {
+                runTick();
+            } catch (OutOfMemoryError error) {
+                // A run filled the heap. It fails too, and supervision must outlive it.
+                LockSupport.parkNanos(TICK_NS);
+            } catch (RuntimeException exception) {
+                LOGGER.error("cannot supervise a handler run", exception);
+            }
+        }
+    }
+
+    private void runTick() {
+        sleeping = true;
+        if (threads.stream().noneMatch(ScriptThread::isBusy)) {
+            LockSupport.parkNanos(closed ? TICK_NS : Long.MAX_VALUE);
+        }
+        sleeping = false;
+        long deadlineNs = System.nanoTime() + TICK_NS;
+        for (long remainingNs = TICK_NS; remainingNs > 0; remainingNs = deadlineNs - System.nanoTime()) {
+            LockSupport.parkNanos(remainingNs);
+        }
+        tickCount.incrementAndGet();
+        threads.forEach(ScriptThread::supervise);
+    }
+}

@@ -1,0 +1,111 @@
+package io.postrider.script.worker;
+
+import io.postrider.core.handler.ControllerEvaluator;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.model.GroupCode;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The disposable state of one script thread: its slots, and a runtime for each language that it has needed. */
+final class Workspace implements AutoCloseable {
+
+    private final ProcessServices services;
+    private final RunContext context;
+    private @Nullable LiveGroup[] slots = new LiveGroup[0];
+    private LanguageRuntime.@Nullable WithControllers javaScript;
+    private @Nullable LanguageRuntime java;
+
+    Workspace(ProcessServices services, RunMonitor monitor) {
+        this.services = services;
+        context = new RunContext(monitor, services.limits());
+    }
+
+    RunContext getContext() {
+        return context;
+    }
+
+    Watchdog getWatchdog() {
+        return services.watchdog();
+    }
+
+    @Nullable
+    LiveGroup getGroup(int slot) {
+        return slot < slots.length ? slots[slot] : null;
+    }
+
+    void unloadGroup(int slot) {
+        if (slot < slots.length) {
+            slots[slot] = null;
+        }
+    }
+
+    LiveGroup loadGroup(WorkBatch.Load load) {
+        if (load.slot() >= slots.length) {
+            slots = Arrays.copyOf(slots, Math.max(load.slot() + 1, slots.length * 2));
+        }
+        slots[load.slot()] = null;
+        context.getMonitor()
+                .setTimeoutMs(Math.max(
+                        load.definition().timeoutMs(), services.limits().handlerTimeoutMs()));
+        LiveGroup group = getRuntime(load.definition()).createGroup(load.mailbox(), load.definition());
+        group.setCommitted(load.briefcase());
+        slots[load.slot()] = group;
+        return group;
+    }
+
+    @Nullable
+    String callController(ControllerEvaluator.Call call) {
+        context.getMonitor().setTimeoutMs(services.limits().handlerTimeoutMs());
+        return getJavaScript().callController(call);
+    }
+
+    /**
+     * Ends the run that threw {@code failure}, discards its effects and returns the failure to report. On an abandoned
+     * thread it throws instead, because the job now belongs to others.
+     */
+    Throwable abortRun(Throwable failure) {
+        RunStoppedError stop = context.getMonitor().finishRun();
+        context.getEffects().takeEffects();
+        if (context.getMonitor().getThread().isAbandoned()) {
+            throw new IllegalStateException("thread was abandoned", failure);
+        }
+        if (stop == null || failure instanceof RunStoppedError) {
+            return failure;
+        }
+        // The code has reacted to its interrupt with an exception of its own.
+        stop.setStackTrace(failure.getStackTrace());
+        stop.initCause(failure);
+        return stop;
+    }
+
+    String formatStack(Throwable failure, GroupDefinition definition) {
+        return FailureText.truncate(getRuntime(definition).formatStack(failure, definition));
+    }
+
+    @Override
+    public void close() {
+        slots = new LiveGroup[0];
+        if (javaScript != null) {
+            javaScript.close();
+            javaScript = null;
+        }
+    }
+
+    private LanguageRuntime getRuntime(GroupDefinition definition) {
+        if (definition.code().language() == GroupCode.Language.JAVASCRIPT) {
+            return getJavaScript();
+        }
+        if (java == null) {
+            java = services.java().apply(context);
+        }
+        return java;
+    }
+
+    private LanguageRuntime.WithControllers getJavaScript() {
+        if (javaScript == null) {
+            javaScript = services.javaScript().apply(context);
+        }
+        return javaScript;
+    }
+}

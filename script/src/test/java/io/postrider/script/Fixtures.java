@@ -1,0 +1,90 @@
+package io.postrider.script;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.value.Values;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One script runtime for all tests, and builders for its input. */
+public final class Fixtures {
+    public static final NodeInfo NODE = new NodeInfo(1, "127.0.0.1", 1, 1, "region-0", "site-0", "machine-0");
+    public static final long ACCEPTED_AT_MS = 1_800_000_000_000L;
+    /** Runs callbacks on the thread that completes the work. The runtime calls no other method of a loop. */
+    public static final EventLoop LOOP = (EventLoop) Proxy.newProxyInstance(
+            Fixtures.class.getClassLoader(), new Class<?>[] {EventLoop.class}, (proxy, method, arguments) -> {
+                ((Runnable) arguments[0]).run();
+                return null;
+            });
+
+    public static final ScriptRuntime RUNTIME = new ScriptRuntime(Limits.DEFAULT);
+    public static final HandlerEngine ENGINE = RUNTIME.createHandlerEngine(LOOP, NODE);
+
+    private Fixtures() {}
+
+    public static GroupDefinition defineGroup(String source) {
+        return defineGroup(source, Map.of(), 10_000);
+    }
+
+    public static GroupDefinition defineGroup(String source, Object params, int timeoutMs) {
+        return defineGroup(
+                new GroupCode(GroupCode.Language.JAVASCRIPT, source.getBytes(StandardCharsets.UTF_8), "", -1),
+                params,
+                timeoutMs);
+    }
+
+    public static GroupDefinition defineGroup(GroupCode code, Object params, int timeoutMs) {
+        return new GroupDefinition(
+                "check", code.computeHash(), code, Values.encode(params), GroupSpec.ErrorPolicy.SUSPEND, timeoutMs);
+    }
+
+    public static void appendRecord(ByteWriter records, String sender, long sequence, byte[] body) {
+        byte[] senderBytes = sender.getBytes(StandardCharsets.UTF_8);
+        records.writeInt(EventRecord.HEADER_BYTES + senderBytes.length + body.length);
+        records.writeInt(Handler.MESSAGE.ordinal() | (senderBytes.length << 16));
+        records.writeLong(ACCEPTED_AT_MS);
+        records.writeLong(sequence);
+        records.writeRaw(senderBytes, 0, senderBytes.length);
+        records.writeRaw(body, 0, body.length);
+    }
+
+    public static WorkBatch.Task addTask(WorkBatch batch, int slot, Handler handler, int runCount) {
+        WorkBatch.Task task = batch.addTask();
+        task.slot = slot;
+        task.handler = handler;
+        task.runCount = runCount;
+        task.recordPosition = batch.records.getSize();
+        task.firstOffset = 100;
+        task.nowMs = ACCEPTED_AT_MS;
+        task.timerName = "heartbeat";
+        task.mustCommit = handler != Handler.MESSAGE;
+        return task;
+    }
+
+    public static void runBatch(HandlerWorker worker, WorkBatch batch) {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        worker.submit(batch, () -> completion.complete(null));
+        completion.orTimeout(2, TimeUnit.MINUTES).join();
+    }
+
+    /** Returns the refusal, or null. */
+    public static String prepare(GroupDefinition definition, Slice sampleRecords) {
+        CompletableFuture<String> refusal = new CompletableFuture<>();
+        ENGINE.prepare(definition, sampleRecords, refusal::complete);
+        return refusal.orTimeout(2, TimeUnit.MINUTES).join();
+    }
+}

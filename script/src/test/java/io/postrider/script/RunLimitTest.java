@@ -1,0 +1,89 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Handler;
+import java.util.Collections;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RunLimitTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            for (;;) {}                                                 | 50    | timeoutMs is 50
+            try { while (true); } finally { while (true); }             | 50    | timeoutMs is 50
+            for (;;) try { for (;;); } catch {}                         | 50    | timeoutMs is 50
+            /^(a+)+\\1$/.test('a'.repeat(60) + 'b')                     | 50    | timeoutMs is 50
+            this.onMessage(message, ctx)                                | 60000 | call stack size exceeded
+            const all = []; for (;;) all.push(new Array(10000).fill(1.5)) | 60000 | out of memory
+            ctx.briefcase = []; for (;;) ctx.briefcase.push(new Uint8Array(1e6)) | 60000 | out of memory
+            new Uint8Array(2e9)                                         | 60000 | RangeError
+            let text = 'x'; for (;;) text += text                       | 60000 | RangeError
+            """)
+    void runawayHandlerFailsWithItsLineAndTheWorkerContinues(String statement, int timeoutMs, String expected) {
+        String source = "{ onMessage(message, ctx) {\n if (!message.body) return ctx.briefcase = 'alive';\n" + statement
+                + "\n} }";
+        try (TestGroup group = new TestGroup(Fixtures.defineGroup(source, Map.of(), timeoutMs))) {
+            assertThat(group.handle(true)).isInstanceOfSatisfying(TaskResult.Failed.class, failure -> {
+                assertThat(failure.message()).contains(expected);
+                assertThat(failure.stack()).contains("line 3");
+            });
+            group.commit(false);
+            assertThat(group.getBriefcase()).isEqualTo("alive");
+        }
+    }
+
+    @Test
+    void garbageDoesNotCountAsRetainedMemory() {
+        assertThat(TestGroup.runStatements("for (let i = 0; i < 20000; i++) ctx.briefcase.last = new Uint8Array(1e5);"))
+                .isInstanceOf(TaskResult.Committed.class);
+    }
+
+    @Test
+    void preemptiveWorkerStopsALongRunAndDefersTheRest() {
+        HandlerWorker worker = Fixtures.ENGINE.openWorker(true);
+        GroupDefinition definition = Fixtures.defineGroup("{ onAttach() { for (;;); } }", Map.of(), Integer.MAX_VALUE);
+        assertThat(Fixtures.prepare(definition, Slice.EMPTY)).isNull();
+        WorkBatch batch = new WorkBatch();
+        for (int slot = 0; slot < 10; slot++) {
+            batch.loads.add(new WorkBatch.Load(slot, "rig/" + slot, definition, null));
+            Fixtures.addTask(batch, slot, Handler.ATTACH, 1);
+        }
+        Fixtures.runBatch(worker, batch);
+        assertThat(batch.results)
+                .hasSize(10)
+                .startsWith(new TaskResult.Preempted(0, 0))
+                .endsWith(new TaskResult.Deferred(9));
+        worker.close();
+    }
+
+    @Test
+    void taskCommitsEarlyWhenItsSliceEnds() {
+        try (TestGroup group = new TestGroup(
+                "{ createBriefcase: () => 0, onMessage(message, ctx) { ctx.briefcase++; for (const end = Date.now() + 2; Date.now() < end; ); } }")) {
+            TaskResult result = group.handle(Collections.nCopies(20_000, 0).toArray());
+            assertThat(result.completedCount()).isBetween(1, 19_999);
+            assertThat(group.getBriefcase()).isEqualTo(result.completedCount());
+        }
+    }
+
+    @Test
+    void stopRequestsNeverHitAnotherRun() {
+        String source = "{ onMessage({ body }) { for (const end = Date.now() + body; Date.now() < end; ); } }";
+        try (TestGroup group = new TestGroup(Fixtures.defineGroup(source))) {
+            group.commit(1, 0);
+            group.replace(Fixtures.defineGroup(source, Map.of(), 4));
+            for (int trial = 0; trial < 100; trial++) {
+                group.handle(8 + trial % 12);
+                assertThat(group.handle(0)).isInstanceOf(TaskResult.Committed.class);
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.value.JsonValues;
+import io.postrider.protocol.value.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One attached group on its own worker, with the committed state that a shard would keep. */
+public final class TestGroup implements AutoCloseable {
+    private final HandlerWorker worker = Fixtures.ENGINE.openWorker(false);
+    private GroupDefinition definition;
+    private BriefcaseChange committed;
+    private boolean loaded;
+
+    public TestGroup(String source) {
+        this(Fixtures.defineGroup(source));
+    }
+
+    public TestGroup(GroupDefinition definition) {
+        this.definition = definition;
+        assertThat(runEvent(Handler.ATTACH)).isInstanceOf(TaskResult.Committed.class);
+        assertThat(committed).isNotNull();
+    }
+
+    /** Returns the result of one message to a group whose {@code onMessage(message, ctx)} has {@code statements} on line 2. */
+    public static TaskResult runStatements(String statements) {
+        try (TestGroup group = new TestGroup("{ onMessage(message, ctx) {\n" + statements + "\n} }")) {
+            return group.handle(0);
+        }
+    }
+
+    public TaskResult handle(Object... bodies) {
+        return handleEncoded(Arrays.stream(bodies).map(Values::encode).toList());
+    }
+
+    public TaskResult handleEncoded(List<byte[]> bodies) {
+        WorkBatch batch = new WorkBatch();
+        Fixtures.addTask(batch, 0, Handler.MESSAGE, bodies.size()).mustCommit = true;
+        for (int index = 0; index < bodies.size(); index++) {
+            Fixtures.appendRecord(batch.records, "sonde-é", index + 1, bodies.get(index));
+        }
+        return runBatch(batch);
+    }
+
+    /** Handles the messages and returns their briefcase change. */
+    public BriefcaseChange commit(Object... bodies) {
+        TaskResult result = handle(bodies);
+        assertThat(result).isInstanceOf(TaskResult.Committed.class);
+        int count = result.completedCount();
+        return count < bodies.length
+                ? commit(Arrays.copyOfRange(bodies, count, bodies.length))
+                : ((TaskResult.Committed) result).briefcase();
+    }
+
+    public TaskResult runEvent(Handler handler) {
+        WorkBatch batch = new WorkBatch();
+        Fixtures.addTask(batch, 0, handler, 1);
+        return runBatch(batch);
+    }
+
+    public TaskResult replace(GroupDefinition replacement) {
+        definition = replacement;
+        simulateMove();
+        return runEvent(Handler.REPLACE);
+    }
+
+    /** Makes the next task start from the committed bytes. */
+    public void simulateMove() {
+        loaded = false;
+    }
+
+    public Object getBriefcase() {
+        return Values.decode(Values.encodeBriefcase(committed));
+    }
+
+    public String getBriefcaseJson() {
+        return JsonValues.toJson(Slice.of(Values.encodeBriefcase(committed)))
+                .toString()
+                .replace('"', '\'');
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+    }
+
+    private TaskResult runBatch(WorkBatch batch) {
+        if (!loaded) {
+            batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, committed));
+        }
+        Fixtures.runBatch(worker, batch);
+        assertThat(batch.results).hasSize(1);
+        TaskResult result = batch.results.getFirst();
+        loaded = result instanceof TaskResult.Committed;
+        if (result instanceof TaskResult.Committed commit && commit.briefcase() != null) {
+            applyChange(commit.briefcase());
+        }
+        return result;
+    }
+
+    private void applyChange(BriefcaseChange change) {
+        if (change instanceof BriefcaseChange.Patch patch && !patch.reset()) {
+            List<BriefcaseChange.KeyChange> keys = new ArrayList<>(((BriefcaseChange.Patch) committed).keys());
+            keys.addAll(patch.keys());
+            committed = new BriefcaseChange.Patch(true, keys);
+        } else {
+            committed = change;
+        }
+    }
+}

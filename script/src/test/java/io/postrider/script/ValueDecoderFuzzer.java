@@ -1,0 +1,48 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.JsonValues;
+import io.postrider.protocol.value.ObjectView;
+import io.postrider.protocol.value.Values;
+import io.postrider.script.js.ScriptBridge;
+import org.graalvm.polyglot.Context;
+
+/**
+ * A Jazzer target: the validator, the Java decoder and the JavaScript decoder accept the same input, and refuse the rest
+ * with {@link MalformedDataException} only. journal/value-format.md has the command.
+ */
+public final class ValueDecoderFuzzer {
+    private static final ScriptBridge BRIDGE = new ScriptBridge(
+            Context.newBuilder("js")
+                    .option("engine.WarnInterpreterOnly", "false")
+                    .build(),
+            Limits.DEFAULT);
+
+    private ValueDecoderFuzzer() {}
+
+    public static void fuzzerTestOneInput(byte[] input) {
+        Slice value = Slice.of(input);
+        boolean isValid = findError(() -> Values.validate(value, Values.MAX_DEPTH)) == null;
+        assertThat(findError(() -> BRIDGE.decode(value)) == null)
+                .as("JavaScript decoder accepts")
+                .isEqualTo(isValid);
+        String error = findError(() -> JsonValues.toJson(value));
+        if (error == null || !error.startsWith("references expand")) {
+            assertThat(error == null).as("Java decoder accepts").isEqualTo(isValid);
+        }
+        findError(() -> new ObjectView().reset(input));
+    }
+
+    private static String findError(Runnable decoder) {
+        try {
+            decoder.run();
+            return null;
+        } catch (MalformedDataException exception) {
+            return exception.getMessage();
+        }
+    }
+}
