@@ -14,5 +14,10 @@
       <artifactId>postrider-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.microraft</groupId>
+      <artifactId>microraft</artifactId>
+      <version>0.9</version>
+    </dependency>
   </dependencies>
 </project>

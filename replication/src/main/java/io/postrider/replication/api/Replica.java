@@ -26,7 +26,7 @@ public interface Replica extends ReplicatedLog {
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);
 
-    /** Makes a learner a voter. Also refuses if the learner has not caught up or the shard has three voters. */
+    /** Makes a learner a voter. Also refuses if the learner has not caught up or the shard has four voters. */
     boolean promoteLearner(long nodeId);
 
     /**

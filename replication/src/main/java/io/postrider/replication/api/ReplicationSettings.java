@@ -26,9 +26,9 @@ public record ReplicationSettings(
         int heartbeatMs,
         int electionTimeoutMs) {
     public static final ReplicationSettings DEFAULT = new ReplicationSettings(
-            4096, 1 << 20, 32 << 20, 128 << 20, 16 << 20, 512 << 10, 8 << 20, 1L << 30, 250, 1200);
+            4096, 1 << 20, 32 << 20, 32 << 20, 16 << 20, 512 << 10, 8 << 20, 1L << 30, 300, 1200);
 
     /** Sizes at which a few KiB of entries exercise segment recycling, snapshots and reads from disk. */
     public static final ReplicationSettings TINY =
-            new ReplicationSettings(32, 4 << 10, 16 << 10, 8 << 10, 2 << 10, 2 << 10, 16 << 10, 256 << 10, 250, 1200);
+            new ReplicationSettings(32, 4 << 10, 16 << 10, 8 << 10, 2 << 10, 2 << 10, 16 << 10, 256 << 10, 300, 1200);
 }

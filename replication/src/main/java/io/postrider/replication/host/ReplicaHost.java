@@ -1,50 +1,224 @@
 package io.postrider.replication.host;
 
 import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Peer;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
+import io.postrider.replication.raft.Memberships;
+import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.SegmentStore;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Envelope;
+import io.postrider.replication.wire.FrameBatcher;
+import io.postrider.replication.wire.Message;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicas of one event loop, with their shared store and connections. Call it on that loop. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ReplicaHost {
-    private ReplicaHost() {}
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
+
+    private final HostEnvironment environment;
+    private final HostListener listener;
+    private final SegmentStore store;
+    private final FrameBatcher batcher;
+    private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
+
+    /** The shards whose only replica on this disk so far was created by this process. */
+    private final Set<Integer> newShardIds = new HashSet<>();
+
+    private Cancellable tickTimer = Cancellable.NONE;
+    private boolean isClosed;
+
+    private ReplicaHost(HostEnvironment environment, HostListener listener) throws IOException {
+        this.environment = environment;
+        this.listener = listener;
+        batcher = new FrameBatcher(environment.loop());
+        store = new SegmentStore(environment, this::onFatalError);
+    }
 
     /** Reads the store, which blocks, reports each stored replica to {@code listener}, and starts receiving frames. */
     public static ReplicaHost open(HostEnvironment environment, HostListener listener) throws IOException {
-        throw new UnsupportedOperationException("not implemented yet");
+        ReplicaHost host = new ReplicaHost(environment, listener);
+        host.store.listLogs().forEach(host::startReplicaIfMember);
+        environment.network().setReceiver(FrameType.REPLICATION, host::onFrame);
+        environment.network().addDisconnectListener(host::onDisconnect);
+        host.scheduleTick();
+        return host;
     }
 
     /** Returns the replicas in the order of their shard ids. */
     public List<Replica> listReplicas() {
-        throw new UnsupportedOperationException("not implemented yet");
+        return replicas.values().stream().map(ShardReplica::getHandle).toList();
     }
 
     public @Nullable Replica getReplica(int shardId) {
-        throw new UnsupportedOperationException("not implemented yet");
+        ShardReplica replica = replicas.get(shardId);
+        return replica == null ? null : replica.getHandle();
     }
 
     /**
      * Creates this node's replica of a new shard, unless the node has or had one. One voter's call is enough: it
-     * invites the others. Every call for a shard, on any node, must pass the same {@code initialMembership}.
+     * invites the others. Every call for a shard, on any node, must pass the same {@code initialMembership}. Its first
+     * voter campaigns first.
      *
      * @param isProvenNew whether the shard is known not to have existed when this process started. Otherwise the disk
-     *     may have lost an earlier replica, so the new one is recovering until all other members have answered.
+     *     may have lost an earlier replica, so the new one is recovering until the other voters have answered.
      */
     public void bootstrapShard(Membership initialMembership, boolean isProvenNew) {
-        throw new UnsupportedOperationException("not implemented yet");
+        int voterCount = initialMembership.voters().size();
+        if (voterCount < 1 || voterCount > Memberships.MAX_VOTER_COUNT) {
+            throw new IllegalArgumentException(
+                    "initialMembership has " + voterCount + " voters, not 1 to " + Memberships.MAX_VOTER_COUNT);
+        }
+        if (store.findLog(initialMembership.shardId()) == null) {
+            adoptMembership(initialMembership);
+        }
+        ShardReplica replica = replicas.get(initialMembership.shardId());
+        if (replica != null && isProvenNew && newShardIds.contains(initialMembership.shardId())) {
+            replica.trustDisk();
+        }
     }
 
     /** Reports a committed membership of any age. If it is news that this node was removed, the replica is deleted. */
     public void observeMembership(Membership membership) {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (replicas.containsKey(membership.shardId())) {
+            environment.loop().execute(() -> adoptMembership(membership));
+        }
     }
 
     /** Stops all replicas, ending their leadership, and closes the files through the executors. */
     public void close() {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (!isClosed) {
+            isClosed = true;
+            tickTimer.cancel();
+            replicas.values().forEach(ShardReplica::close);
+            replicas.clear();
+            store.close();
+        }
+    }
+
+    private void onFrame(Peer sender, Slice frame) {
+        for (Envelope envelope : Envelope.decodeFrame(frame)) {
+            switch (envelope.message()) {
+                case Message.StateQuery query -> answerQuery(sender, query);
+                case Message.StateResponse response -> adoptMembership(response.committed());
+                case Message.SnapshotOffer offer -> adoptMembership(offer.committed());
+                default -> {}
+            }
+            ShardReplica replica = replicas.get(envelope.shardId());
+            if (replica != null
+                    && envelope.epoch()
+                            == Memberships.getEpoch(replica.getHandle().getMembership())) {
+                replica.onMessage(sender, envelope.message(), envelope.entries());
+            }
+        }
+    }
+
+    /** Recovering and deleted replicas answer too, and so does a node that never had one. */
+    private void answerQuery(Peer sender, Message.StateQuery query) {
+        if (isClosed) {
+            return;
+        }
+        adoptMembership(query.committed());
+        int shardId = query.committed().shardId();
+        ShardLog log = store.findLog(shardId);
+        Message.StateResponse response = log == null
+                ? new Message.StateResponse(query.nonce(), 0, LogPosition.ZERO, query.committed(), List.of())
+                : new Message.StateResponse(
+                        query.nonce(),
+                        log.getTerm(),
+                        log.getIndex().getLastPosition(),
+                        log.getCommittedMembership(),
+                        log.listPendingMemberships());
+        batcher.send(sender, new Envelope(shardId, Memberships.getEpoch(response.committed()), response, List.of()));
+    }
+
+    /** Creates, updates or deletes this node's replica if a committed membership is newer than the one it knows. */
+    private void adoptMembership(Membership membership) {
+        ShardLog log = store.findLog(membership.shardId());
+        if (isClosed
+                || (log != null
+                        && membership.version() <= log.getCommittedMembership().version())) {
+            return;
+        }
+        boolean isMember = Memberships.isMember(membership, environment.node().id());
+        ShardReplica replica = replicas.get(membership.shardId());
+        if (log == null) {
+            if (isMember) {
+                newShardIds.add(membership.shardId());
+                startReplicaIfMember(store.createLog(membership));
+            }
+        } else if (replica != null && isMember && isSameEpoch(log, membership)) {
+            replica.adoptMembership(membership);
+        } else {
+            resetReplica(log, membership);
+        }
+    }
+
+    private static boolean isSameEpoch(ShardLog log, Membership membership) {
+        return Memberships.getEpoch(membership) == Memberships.getEpoch(log.getCommittedMembership());
+    }
+
+    /** Deletes a replica's data, and starts it again as recovering if {@code membership} includes this node. */
+    private void resetReplica(ShardLog log, Membership membership) {
+        newShardIds.remove(log.getShardId());
+        ShardReplica replica = replicas.remove(log.getShardId());
+        if (replica != null) {
+            replica.close();
+        }
+        log.discardContent(membership, isSameEpoch(log, membership));
+        if (replica != null) {
+            listener.onReplicaDeleted(replica.getHandle());
+        }
+        startReplicaIfMember(log);
+    }
+
+    private void startReplicaIfMember(ShardLog log) {
+        if (!Memberships.isMember(
+                log.getCommittedMembership(), environment.node().id())) {
+            return;
+        }
+        ShardReplica replica =
+                new ShardReplica(new ReplicaContext(environment, store, batcher, log), listener, damaged -> {
+                    if (replicas.get(log.getShardId()) == damaged) {
+                        LOGGER.warn(
+                                "shard {}: stored data is damaged and will be copied from a peer", log.getShardId());
+                        resetReplica(log, log.getCommittedMembership());
+                    }
+                });
+        replicas.put(log.getShardId(), replica);
+        replica.start();
+    }
+
+    private void onDisconnect(Peer peer) {
+        replicas.values().forEach(replica -> replica.onDisconnect(peer.getNodeId()));
+    }
+
+    /** All replicas share one tick, so that their heartbeats share frames. */
+    private void scheduleTick() {
+        tickTimer = environment.loop().schedule(environment.settings().heartbeatMs(), TimeUnit.MILLISECONDS, () -> {
+            scheduleTick();
+            List.copyOf(replicas.values()).forEach(ShardReplica::onTick);
+            store.onTick();
+        });
+    }
+
+    private void onFatalError(IOException cause) {
+        close();
+        listener.onFatalError(cause);
     }
 }

@@ -1,0 +1,194 @@
+package io.postrider.replication.host;
+
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.snapshot.SnapshotReader;
+import io.postrider.replication.store.LogRecord;
+import io.postrider.replication.store.RecordType;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.store.SnapshotInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a state machine: restores snapshots, applies committed entries, and reports leadership in order with them. */
+final class Applier {
+    private final ReplicaContext context;
+    private final ShardLog log;
+    private final StateMachine stateMachine;
+    private final Runnable onProgress;
+    private final Runnable onDamage;
+    private final List<Slice> fragments = new ArrayList<>();
+    private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+    private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private long appliedIndex;
+    private long proposedBytes;
+    private long leadershipIndex;
+    private boolean isLeader;
+    private @Nullable SnapshotReader restore;
+    private boolean isScheduled;
+    private boolean isClosed;
+
+    private record Proposal(
+            long index, Slice entry, @Nullable Object attachment) {}
+
+    private record Read(long index, Runnable callback) {}
+
+    /** {@code onDamage} runs if the snapshot or an entry that is not yet applied cannot be read. */
+    Applier(ReplicaContext context, StateMachine stateMachine, Runnable onProgress, Runnable onDamage) {
+        this.context = context;
+        this.stateMachine = stateMachine;
+        this.onProgress = onProgress;
+        this.onDamage = onDamage;
+        log = context.log();
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Returns the index at which a snapshot of the state machine would be, or -1 during a restore. */
+    long getStateIndex() {
+        return restore == null ? appliedIndex - fragments.size() : -1;
+    }
+
+    /** Returns whether the state machine has been told that it leads. */
+    boolean isLeader() {
+        return isLeader;
+    }
+
+    void onElected(long firstIndex) {
+        leadershipIndex = firstIndex;
+    }
+
+    void onSteppedDown() {
+        leadershipIndex = 0;
+        proposals.clear();
+        proposedBytes = 0;
+        reads.clear();
+        if (isLeader) {
+            isLeader = false;
+            stateMachine.onLeadershipLost();
+        }
+    }
+
+    void addProposal(long index, Slice entry, @Nullable Object attachment) {
+        proposals.add(new Proposal(index, entry, attachment));
+        proposedBytes += entry.length();
+    }
+
+    long getProposedBytes() {
+        return proposedBytes;
+    }
+
+    void runWhenApplied(long index, Runnable callback) {
+        reads.add(new Read(index, callback));
+        scheduleBatch();
+    }
+
+    void restoreSnapshot(SnapshotInfo snapshot) {
+        cancelRestore();
+        fragments.clear();
+        appliedIndex = 0;
+        StateMachine.SnapshotSink sink = stateMachine.beginRestore();
+        Runnable onEnd = () -> {
+            restore = null;
+            appliedIndex = snapshot.position().index();
+            sink.finish();
+            scheduleBatch();
+        };
+        restore = new SnapshotReader(context, snapshot, sink::writeChunk, onEnd, onDamage);
+    }
+
+    /** Each batch is a task of its own, so that a long catch-up does not block the loop. */
+    void scheduleBatch() {
+        if (!isScheduled) {
+            isScheduled = true;
+            context.getLoop().execute(this::fetchBatch);
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        cancelRestore();
+    }
+
+    private void cancelRestore() {
+        if (restore != null) {
+            restore.cancel();
+        }
+    }
+
+    private void fetchBatch() {
+        if (isClosed || restore != null || appliedIndex == log.getCommitIndex()) {
+            applyBatch(List.of());
+            return;
+        }
+        int maxBytes = 4 * context.getSettings().frameBytes();
+        List<LogRecord> entries = log.getCache().getEntries(appliedIndex + 1, log.getCommitIndex(), maxBytes);
+        if (entries.isEmpty()) {
+            log.getCache()
+                    .loadEntries(
+                            appliedIndex + 1, log.getCommitIndex(), maxBytes, this::applyBatch, _ -> onDamage.run());
+        } else {
+            applyBatch(entries);
+        }
+    }
+
+    private void applyBatch(List<LogRecord> entries) {
+        isScheduled = false;
+        if (restore != null) {
+            return;
+        }
+        for (LogRecord entry : entries) {
+            if (!isClosed && entry.index() == appliedIndex + 1) {
+                appliedIndex++;
+                applyEntry(entry);
+            }
+        }
+        while (!reads.isEmpty() && reads.getFirst().index() <= appliedIndex) {
+            reads.removeFirst().callback().run();
+        }
+        if (!isClosed) {
+            onProgress.run();
+            if (appliedIndex < log.getCommitIndex()) {
+                scheduleBatch();
+            }
+        }
+    }
+
+    private void applyEntry(LogRecord entry) {
+        if (entry.type() == RecordType.FRAGMENT) {
+            fragments.add(entry.payload());
+            return;
+        }
+        if (!proposals.isEmpty() && proposals.getFirst().index() == entry.index()) {
+            Proposal proposal = proposals.removeFirst();
+            proposedBytes -= proposal.entry().length();
+            stateMachine.apply(entry.index(), entry.term(), proposal.entry(), proposal.attachment());
+        } else if (entry.type() == RecordType.DATA) {
+            stateMachine.apply(entry.index(), entry.term(), joinFragments(entry.payload()), null);
+        }
+        // Any other entry after a fragment means that the proposer lost its leadership before the last part.
+        fragments.clear();
+        if (entry.index() == leadershipIndex) {
+            isLeader = true;
+            stateMachine.onLeadershipAcquired(entry.term());
+        }
+    }
+
+    private Slice joinFragments(Slice lastPart) {
+        if (fragments.isEmpty()) {
+            return lastPart;
+        }
+        fragments.add(lastPart);
+        ByteWriter writer =
+                new ByteWriter(fragments.stream().mapToInt(Slice::length).sum());
+        fragments.forEach(part -> writer.writeRaw(part.array(), part.offset(), part.length()));
+        fragments.clear();
+        return writer.toSlice();
+    }
+}

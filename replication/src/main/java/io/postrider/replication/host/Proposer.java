@@ -1,0 +1,159 @@
+package io.postrider.replication.host;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.raft.Consensus;
+import io.postrider.replication.raft.FollowerHealth;
+import io.postrider.replication.raft.Memberships;
+import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.EntryIndex;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.RecordType;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader's callers may ask of it during one term: proposals, membership changes and a leadership transfer. */
+final class Proposer {
+    private final ReplicaContext context;
+    private final ShardLog log;
+    private final Consensus consensus;
+    private final Applier applier;
+    private final List<Runnable> deferredProposals = new ArrayList<>();
+    private long deferredBytes;
+    private @Nullable FollowerHealth transferTarget;
+    private int transferTickCount;
+    private boolean isTimeoutNowSent;
+
+    Proposer(ReplicaContext context, Consensus consensus, Applier applier) {
+        this.context = context;
+        this.consensus = consensus;
+        this.applier = applier;
+        log = context.log();
+    }
+
+    /** A large proposal becomes several entries, so that it delays no heartbeat and needs no large frame or record. */
+    void propose(Slice entry, @Nullable Object attachment) {
+        if (transferTarget != null) {
+            deferredProposals.add(() -> propose(entry, attachment));
+            deferredBytes += entry.length();
+            return;
+        }
+        int frameBytes = context.getSettings().frameBytes();
+        Slice rest = entry;
+        while (rest.length() > 3 * frameBytes) {
+            consensus.appendEntry(RecordType.FRAGMENT, new Slice(rest.array(), rest.offset(), frameBytes));
+            rest = new Slice(rest.array(), rest.offset() + frameBytes, rest.length() - frameBytes);
+        }
+        consensus.appendEntry(RecordType.DATA, rest);
+        applier.addProposal(log.getIndex().getLastIndex(), entry, attachment);
+    }
+
+    void confirmLeadership(Runnable callback) {
+        long readIndex = log.getCommitIndex();
+        consensus.confirmLeadership(() -> applier.runWhenApplied(readIndex, callback));
+    }
+
+    long getPendingBytes() {
+        return deferredBytes + applier.getProposedBytes();
+    }
+
+    /** Returns whether another voter's disk is full and no responsive voter can take its place in the quorum. */
+    boolean isQuorumDiskFull() {
+        boolean isAnyFull = false;
+        for (FollowerHealth follower : consensus.listFollowers()) {
+            if (follower.isVoter() && follower.isDiskFull()) {
+                isAnyFull = true;
+            } else if (follower.isVoter() && follower.isResponsive()) {
+                return false;
+            }
+        }
+        return isAnyFull;
+    }
+
+    boolean addLearner(NodeInfo node) {
+        Membership membership = log.getCommittedMembership();
+        return !Memberships.isMember(membership, node.id())
+                && changeMembership(Memberships.addLearner(membership, node));
+    }
+
+    boolean promoteLearner(long nodeId) {
+        Membership membership = log.getCommittedMembership();
+        FollowerHealth learner = findFollower(nodeId);
+        return learner != null
+                && !learner.isVoter()
+                && learner.isCaughtUp()
+                && membership.voters().size() < Memberships.MAX_VOTER_COUNT
+                && changeMembership(Memberships.promoteLearner(membership, learner.getNode()));
+    }
+
+    boolean removeMember(long nodeId) {
+        FollowerHealth member = findFollower(nodeId);
+        return member != null
+                && consensus.listFollowers().stream()
+                        .noneMatch(other ->
+                                member.isVoter() && other != member && other.isVoter() && !other.isResponsive())
+                && changeMembership(Memberships.removeMember(log.getCommittedMembership(), nodeId));
+    }
+
+    /** Defers new proposals, so that those in the log are answered and the target's log becomes complete. */
+    boolean transferLeadership(long nodeId) {
+        FollowerHealth target = findFollower(nodeId);
+        if (target == null || !target.isVoter() || !target.isCaughtUp() || isChangeInProgress()) {
+            return false;
+        }
+        transferTarget = target;
+        transferTickCount = 0;
+        isTimeoutNowSent = false;
+        continueTransfer();
+        return true;
+    }
+
+    void continueTransfer() {
+        if (transferTarget != null && !isTimeoutNowSent) {
+            LogPosition last = log.getIndex().getLastPosition();
+            isTimeoutNowSent = Math.min(transferTarget.getMatchIndex(), applier.getAppliedIndex()) == last.index();
+            if (isTimeoutNowSent) {
+                context.send(context.getPeer(transferTarget.getNode()), new Message.TimeoutNow(log.getTerm(), last));
+            }
+        }
+    }
+
+    void onTick() {
+        if (transferTarget == null) {
+            return;
+        }
+        transferTickCount++;
+        isTimeoutNowSent = false;
+        if (transferTickCount < context.getTimeoutTicks(0)) {
+            continueTransfer();
+        } else {
+            transferTarget = null;
+            deferredProposals.forEach(Runnable::run);
+            deferredProposals.clear();
+            deferredBytes = 0;
+        }
+    }
+
+    private boolean isChangeInProgress() {
+        return transferTarget != null || log.getIndex().getLastMembershipIndex() > log.getCommitIndex();
+    }
+
+    private boolean changeMembership(Membership membership) {
+        if (isChangeInProgress()) {
+            return false;
+        }
+        consensus.appendEntry(RecordType.MEMBERSHIP, EntryIndex.MEMBERSHIP_CODEC.encode(membership));
+        return true;
+    }
+
+    private @Nullable FollowerHealth findFollower(long nodeId) {
+        return consensus.listFollowers().stream()
+                .filter(follower -> follower.getNode().id() == nodeId)
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,126 @@
+package io.postrider.replication.host;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.replication.raft.Memberships;
+import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The restart rule. A replica whose disk may be older than its promises asks its peers for their term and log position.
+ * It takes no part in consensus until they have answered, and does not campaign until its log has reached theirs.
+ *
+ * <p>Every answer that carries the nonce was given after the restart, so any one answer per peer is enough. Keeping the
+ * lowest position ends the wait for an uncommitted tail that has vanished, and does not chase a busy leader.
+ */
+final class Recovery {
+    private final ReplicaContext context;
+    private final ShardLog log;
+    private final long nonce;
+    private final Map<Long, Message.StateResponse> answers = new TreeMap<>();
+    private long highestTerm;
+    private boolean isDiskTrusted;
+
+    Recovery(ReplicaContext context) {
+        this.context = context;
+        log = context.log();
+        nonce = context.getLoop().getRandom().nextLong() | 1;
+    }
+
+    void sendQueries() {
+        Map<Long, NodeInfo> peers = new TreeMap<>();
+        for (Membership membership : listMemberships()) {
+            Memberships.listMembers(membership).forEach(node -> peers.put(node.id(), node));
+        }
+        peers.remove(context.getNodeId());
+        Message query = new Message.StateQuery(nonce, log.getCommittedMembership());
+        peers.values().forEach(node -> context.send(context.getPeer(node), query));
+    }
+
+    void onResponse(long nodeId, Message.StateResponse response) {
+        if (response.nonce() == nonce) {
+            highestTerm = Math.max(highestTerm, response.term());
+            answers.merge(nodeId, response, (first, second) -> first.last().isAtLeast(second.last()) ? second : first);
+        }
+    }
+
+    /** Stops waiting for the peers that have not answered. */
+    void trustDisk() {
+        isDiskTrusted = true;
+    }
+
+    long getHighestTerm() {
+        return highestTerm;
+    }
+
+    boolean hasAllAnswers() {
+        return isDiskTrusted || listMissingNodes().isEmpty();
+    }
+
+    /** Returns whether a log that ends at {@code last} has everything that this replica may have acknowledged. */
+    boolean isSufficient(LogPosition last) {
+        return hasAllAnswers() && last.isAtLeast(getRequiredPosition()) && last.index() >= log.getLostIndex();
+    }
+
+    String describeWait() {
+        if (!hasAllAnswers()) {
+            return "cannot confirm that its disk is current: waiting for an answer from "
+                    + String.join(", ", listMissingNodes());
+        }
+        long requiredIndex = Math.max(getRequiredPosition().index(), log.getLostIndex());
+        return (log.getLostIndex() > 0 ? "its data was damaged or deleted: " : "")
+                + "waiting for a leader to send the log up to index " + requiredIndex;
+    }
+
+    /** A learner's log is no evidence of a commit, and may have a tail that no electable replica has. */
+    private LogPosition getRequiredPosition() {
+        LogPosition required = LogPosition.ZERO;
+        for (Map.Entry<Long, Message.StateResponse> entry : answers.entrySet()) {
+            Message.StateResponse answer = entry.getValue();
+            List<Membership> pending =
+                    answer.pending().stream().filter(this::isPending).toList();
+            Membership effective = pending.isEmpty() ? log.getCommittedMembership() : pending.getLast();
+            if (Memberships.isVoter(effective, entry.getKey()) && answer.last().isAtLeast(required)) {
+                required = answer.last();
+            }
+        }
+        return required;
+    }
+
+/**
+ * A voter asks every member, because any of them may have formed a quorum with it alone, if need be in a membership
+ * that the others have not seen. A learner cannot have become a voter unnoticed by a quorum of the voters.
+ */
+private Set<String> listMissingNodes() {
+Set<String> names = new TreeSet<>();
+for (Membership membership : listMemberships()) {
+boolean isVoter = Memberships.isVoter(membership, context.getNodeId());
+List<String> missing = (isVoter ? Memberships.listMembers(membership) : membership.voters()).stream()
+.filter(node -> node.id() != context.getNodeId() && !answers.containsKey(node.id())).map(NodeInfo::getName).toList();
+if (isVoter || membership.voters().size() - missing.size() < Memberships.getQuorumSize(membership)) { names.addAll(missing); }
+}
+return names;
+}
+
+    /** Returns every membership that may be in effect somewhere. */
+    private List<Membership> listMemberships() {
+        List<Membership> memberships = new ArrayList<>(log.listPendingMemberships());
+        answers.values()
+                .forEach(answer ->
+                        answer.pending().stream().filter(this::isPending).forEach(memberships::add));
+        memberships.add(log.getCommittedMembership());
+        return memberships;
+    }
+
+    private boolean isPending(Membership membership) {
+        return membership.version() > log.getCommittedMembership().version();
+    }
+}

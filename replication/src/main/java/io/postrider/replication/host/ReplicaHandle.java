@@ -1,0 +1,119 @@
+package io.postrider.replication.host;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.raft.Memberships;
+import io.postrider.replication.raft.ReplicaContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The face of a replica toward its owner and its state machine. It exists before the state machine does. */
+final class ReplicaHandle implements Replica {
+    private final ReplicaContext context;
+    private @Nullable ShardReplica replica;
+
+    ReplicaHandle(ReplicaContext context) {
+        this.context = context;
+    }
+
+    void attachReplica(ShardReplica startedReplica) {
+        replica = startedReplica;
+    }
+
+    @Override
+    public int getShardId() {
+        return context.log().getShardId();
+    }
+
+    @Override
+    public Membership getMembership() {
+        return context.log().getCommittedMembership();
+    }
+
+    @Override
+    public @Nullable NodeInfo getLeader() {
+        return replica == null
+                ? null
+                : Memberships.findNode(context.log().getEffectiveMembership().voters(), replica.getLeaderId());
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return replica == null
+                ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", List.of())
+                : replica.getStatus();
+    }
+
+    @Override
+    public void propose(Slice entry, @Nullable Object attachment) {
+        requireProposer().propose(entry, attachment);
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+        requireProposer().confirmLeadership(callback);
+    }
+
+    @Override
+    public long getPendingBytes() {
+        Proposer proposer = findProposer();
+        return proposer == null ? 0 : proposer.getPendingBytes();
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return context.store().isDiskFull() || askProposer(Proposer::isQuorumDiskFull);
+    }
+
+    @Override
+    public boolean addLearner(NodeInfo node) {
+        return askProposer(proposer -> proposer.addLearner(node));
+    }
+
+    @Override
+    public boolean promoteLearner(long nodeId) {
+        return askProposer(proposer -> proposer.promoteLearner(nodeId));
+    }
+
+    @Override
+    public boolean removeMember(long nodeId) {
+        return askProposer(proposer -> proposer.removeMember(nodeId));
+    }
+
+    @Override
+    public boolean transferLeadership(long nodeId) {
+        return askProposer(proposer -> proposer.transferLeadership(nodeId));
+    }
+
+    @Override
+    public void trustDisk() {
+        context.getLoop().execute(() -> Objects.requireNonNull(replica).trustDisk());
+    }
+
+    @Override
+    public void acceptDataLoss() {
+        context.getLoop().execute(() -> Objects.requireNonNull(replica).acceptDataLoss());
+    }
+
+    private @Nullable Proposer findProposer() {
+        return replica == null ? null : replica.findProposer();
+    }
+
+    private boolean askProposer(Predicate<Proposer> operation) {
+        Proposer proposer = findProposer();
+        return proposer != null && operation.test(proposer);
+    }
+
+    private Proposer requireProposer() {
+        Proposer proposer = findProposer();
+        if (proposer == null) {
+            throw new IllegalStateException("this replica of shard " + getShardId() + " is not the leader");
+        }
+        return proposer;
+    }
+}

@@ -1,0 +1,384 @@
+package io.postrider.replication.host;
+
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.replication.api.HostListener;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.api.ReplicaStatus.ReplicaRole;
+import io.postrider.replication.microraft.MicroRaftCore;
+import io.postrider.replication.raft.Consensus;
+import io.postrider.replication.raft.ConsensusListener;
+import io.postrider.replication.raft.FollowerHealth;
+import io.postrider.replication.raft.Memberships;
+import io.postrider.replication.raft.RaftCore;
+import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.snapshot.Compactor;
+import io.postrider.replication.snapshot.SnapshotDownload;
+import io.postrider.replication.snapshot.SnapshotServer;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.LogRecord;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.store.SnapshotInfo;
+import io.postrider.replication.wire.Message;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the parts of one running replica: recovery, consensus, the state machine and snapshots. */
+final class ShardReplica implements ConsensusListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+    private final ReplicaContext context;
+    private final ShardLog log;
+    private final HostListener listener;
+    private final ReplicaHandle handle;
+    private final Applier applier;
+    private final Compactor compactor;
+    private final SnapshotServer snapshotServer;
+    private @Nullable Recovery recovery;
+    private @Nullable Consensus consensus;
+    private @Nullable Proposer proposer;
+    private @Nullable SnapshotDownload download;
+    private boolean isClosed;
+
+    /** {@code onDamage} must replace this replica by an empty one. */
+    ShardReplica(ReplicaContext context, HostListener listener, Consumer<ShardReplica> onDamage) {
+        this.context = context;
+        this.listener = listener;
+        log = context.log();
+        handle = new ReplicaHandle(context);
+        StateMachine stateMachine = listener.onReplicaCreated(handle);
+        compactor = new Compactor(context, stateMachine);
+        applier = new Applier(context, stateMachine, this::onApplied, () -> onDamage.accept(this));
+        snapshotServer = new SnapshotServer(context, () -> onEntriesDamaged(0));
+    }
+
+    void start() {
+        handle.attachReplica(this);
+        log.setDurabilityListener(() -> {
+            if (consensus != null) {
+                consensus.onEntriesDurable();
+            }
+        });
+        SnapshotInfo snapshot = log.getSnapshot();
+        if (snapshot != null) {
+            applier.restoreSnapshot(snapshot);
+        }
+        applier.scheduleBatch();
+        if (log.isRecovering()) {
+            recovery = new Recovery(context);
+            recovery.sendQueries();
+            advanceRecovery();
+        } else {
+            restartConsensus();
+        }
+    }
+
+    Replica getHandle() {
+        return handle;
+    }
+
+    long getLeaderId() {
+        return consensus == null ? 0 : consensus.getLeaderId();
+    }
+
+    @Nullable
+    Proposer findProposer() {
+        return applier.isLeader() ? proposer : null;
+    }
+
+    ReplicaStatus getStatus() {
+        String waitReason = getLeaderId() == 0 ? "no leader: waiting for a quorum of the voters" : null;
+        LogPosition last = log.getIndex().getLastPosition();
+        return new ReplicaStatus(
+                getRole(),
+                log.getTerm(),
+                last.term(),
+                last.index(),
+                log.getCommitIndex(),
+                applier.getAppliedIndex(),
+                recovery == null ? waitReason : recovery.describeWait(),
+                listFollowers().stream().map(FollowerHealth::getStatus).toList());
+    }
+
+    void onMessage(Peer sender, Message message, List<LogRecord> entries) {
+        switch (message) {
+            case Message.RaftMessage raftMessage -> {
+                if (consensus != null) {
+                    consensus.onMessage(sender, raftMessage, entries);
+                    evictEntries();
+                }
+            }
+            case Message.StateResponse response -> {
+                if (recovery != null) {
+                    recovery.onResponse(sender.getNodeId(), response);
+                }
+            }
+            case Message.SnapshotData data -> {
+                if (download != null) {
+                    download.onData(data);
+                }
+            }
+            case Message.SnapshotOffer offer -> onSnapshotOffer(sender, offer.snapshot());
+            case Message.SnapshotRead read -> snapshotServer.onRead(sender, read);
+            case Message.SnapshotDamaged damaged -> snapshotServer.onDamaged(damaged.fileId());
+            case Message.StateQuery _ -> {}
+        }
+        advanceRecovery();
+    }
+
+    void onTick() {
+        if (consensus != null) {
+            consensus.onTick();
+        }
+        if (proposer != null) {
+            proposer.onTick();
+        }
+        if (download != null) {
+            download.onTick();
+        }
+        snapshotServer.onTick();
+        evictEntries();
+
+        long neededIndex = getReplicatedIndex();
+        if (neededIndex < log.getIndex().getBaseIndex()) {
+            neededIndex = snapshotServer.getLowestOfferedIndex();
+        }
+        compactor.onTick(applier.getStateIndex(), neededIndex);
+        spreadMembership();
+    }
+
+    void onDisconnect(long nodeId) {
+        if (consensus != null) {
+            consensus.onDisconnect(nodeId);
+        }
+    }
+
+    /** Adopts a newer committed membership that includes this node, learned outside the log. */
+    void adoptMembership(Membership membership) {
+        boolean isInEffect = membership.equals(log.getEffectiveMembership());
+        log.setCommittedMembership(membership);
+        if (consensus != null && !isInEffect) {
+            restartConsensus();
+        }
+        onMembershipCommitted();
+    }
+
+    void trustDisk() {
+        if (recovery != null && !isClosed) {
+            recovery.trustDisk();
+            advanceRecovery();
+        }
+    }
+
+    void acceptDataLoss() {
+        if (!isClosed) {
+            LOGGER.warn(
+                    "shard {}: forced to continue alone from {}",
+                    log.getShardId(),
+                    log.getIndex().getLastPosition());
+            recovery = null;
+            cancelDownload();
+            log.setCommittedMembership(Memberships.startEpoch(
+                    log.getCommittedMembership(), context.environment().node()));
+            log.finishRecovery();
+            restartConsensus();
+            onMembershipCommitted();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        stopConsensus();
+        cancelDownload();
+        compactor.cancelWork();
+        applier.close();
+        snapshotServer.close();
+        log.setDurabilityListener(() -> {});
+    }
+
+    @Override
+    public void onElected(long firstIndex) {
+        LOGGER.info("shard {}: elected leader of term {}", log.getShardId(), log.getTerm());
+        cancelDownload();
+        proposer = new Proposer(context, Objects.requireNonNull(consensus), applier);
+        applier.onElected(firstIndex);
+    }
+
+    @Override
+    public void onSteppedDown() {
+        proposer = null;
+        applier.onSteppedDown();
+    }
+
+    @Override
+    public void onCommitted(long commitIndex) {
+        Membership previous = log.getCommittedMembership();
+        log.setCommitIndex(commitIndex);
+        applier.scheduleBatch();
+        if (log.getCommittedMembership() != previous) {
+            onMembershipCommitted();
+        }
+    }
+
+    @Override
+    public void onFollowerProgress() {
+        if (proposer != null) {
+            proposer.continueTransfer();
+        }
+    }
+
+    @Override
+    public boolean isElectable(LogPosition last) {
+        return recovery == null || recovery.isSufficient(last);
+    }
+
+    @Override
+    public Message.Health getHealth() {
+        return new Message.Health(
+                applier.getAppliedIndex(), log.isRecovering(), context.store().isDiskFull());
+    }
+
+    @Override
+    public void offerSnapshot(Peer follower) {
+        snapshotServer.offerSnapshot(follower);
+    }
+
+    @Override
+    public void onEntriesDamaged(long lastIndex) {
+        LOGGER.warn("shard {}: stored data is damaged; a new snapshot will replace it", log.getShardId());
+        compactor.replaceDamagedData(lastIndex);
+    }
+
+    private ReplicaRole getRole() {
+        if (recovery != null) {
+            return ReplicaRole.RECOVERING;
+        } else if (proposer != null) {
+            return ReplicaRole.LEADER;
+        } else if (!Memberships.isVoter(log.getEffectiveMembership(), context.getNodeId())) {
+            return ReplicaRole.LEARNER;
+        }
+        return getLeaderId() == 0 ? ReplicaRole.CANDIDATE : ReplicaRole.FOLLOWER;
+    }
+
+    private List<FollowerHealth> listFollowers() {
+        return consensus == null ? List.of() : consensus.listFollowers();
+    }
+
+    private long getReplicatedIndex() {
+        return consensus == null ? 0 : consensus.getReplicatedIndex();
+    }
+
+    private void evictEntries() {
+        log.evictEntries(getReplicatedIndex(), applier.getAppliedIndex());
+    }
+
+    private void onApplied() {
+        evictEntries();
+        compactor.onApplied(applier.getStateIndex());
+        onFollowerProgress();
+    }
+
+    private void onMembershipCommitted() {
+        spreadMembership();
+        context.store().runWhenDurable(() -> {
+            if (!isClosed) {
+                listener.onMembershipChanged(handle);
+            }
+        });
+    }
+
+    /** A silent member may have no replica, and a replica without a leader may have been removed. */
+    private void spreadMembership() {
+        if (recovery != null) {
+            recovery.sendQueries();
+            return;
+        }
+        Message query = new Message.StateQuery(0, log.getCommittedMembership());
+        for (FollowerHealth follower : listFollowers()) {
+            if (!follower.isResponsive()) {
+                context.send(context.getPeer(follower.getNode()), query);
+            }
+        }
+        if (getLeaderId() == 0) {
+            for (NodeInfo node : Memberships.listMembers(log.getEffectiveMembership())) {
+                if (node.id() != context.getNodeId()) {
+                    context.send(context.getPeer(node), query);
+                }
+            }
+        }
+    }
+
+    private void advanceRecovery() {
+        if (recovery == null || !recovery.hasAllAnswers()) {
+            return;
+        }
+        if (consensus == null) {
+            // The replica may have voted in this term and forgotten it.
+            log.setTermAndVote(Math.max(log.getTerm(), recovery.getHighestTerm()), context.getNodeId());
+        }
+        if (recovery.isSufficient(log.getIndex().getLastPosition())) {
+            recovery = null;
+            log.finishRecovery();
+        }
+        if (consensus == null) {
+            restartConsensus();
+        }
+    }
+
+    private void restartConsensus() {
+        stopConsensus();
+        consensus = MicroRaftCore.IS_SELECTED ? new MicroRaftCore(context, this) : new RaftCore(context, this);
+    }
+
+    private void stopConsensus() {
+        if (consensus != null) {
+            consensus.close();
+            consensus = null;
+        }
+    }
+
+    private void onSnapshotOffer(Peer sender, SnapshotInfo snapshot) {
+        if (sender.getNodeId() == getLeaderId()
+                && isNeeded(snapshot)
+                && context.store().hasSpaceForSnapshots()
+                && (download == null || !download.continueFrom(sender))) {
+            LOGGER.info("shard {}: downloading a snapshot of {} bytes", log.getShardId(), snapshot.byteCount());
+            cancelDownload();
+            download = new SnapshotDownload(context, sender, snapshot, this::installSnapshot);
+        }
+    }
+
+    private boolean isNeeded(SnapshotInfo snapshot) {
+        LogPosition position = snapshot.position();
+        return position.index() > log.getCommitIndex()
+                && position.term() <= log.getTerm()
+                && !log.getIndex().contains(position);
+    }
+
+    private boolean installSnapshot(SnapshotInfo snapshot) {
+        if (!isNeeded(snapshot)) {
+            return false;
+        }
+        compactor.cancelWork();
+        log.setSnapshot(snapshot);
+        applier.restoreSnapshot(snapshot);
+        if (MicroRaftCore.IS_SELECTED) {
+            restartConsensus();
+        }
+        return true;
+    }
+
+    private void cancelDownload() {
+        if (download != null) {
+            download.cancel();
+            download = null;
+        }
+    }
+}

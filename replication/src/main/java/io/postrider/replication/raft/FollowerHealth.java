@@ -1,0 +1,92 @@
+package io.postrider.replication.raft;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.wire.Message;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows about the condition of another member. */
+public final class FollowerHealth {
+    private static final int RECENT_TICK_COUNT = 3;
+
+    private final ReplicaContext context;
+    private final NodeInfo node;
+    private final long[] recentCommitIndexes = new long[RECENT_TICK_COUNT];
+    private Message.@Nullable Health reported;
+    private long responseNanos;
+    private int silentTickCount;
+    private int roundTripMs;
+    private long matchIndex;
+
+    public FollowerHealth(ReplicaContext context, NodeInfo node) {
+        this.context = context;
+        this.node = node;
+        responseNanos = context.getLoop().getNanoTime();
+        Arrays.fill(recentCommitIndexes, context.log().getCommitIndex());
+    }
+
+    public NodeInfo getNode() {
+        return node;
+    }
+
+    /** Returns the last entry that is durable on the member. */
+    public long getMatchIndex() {
+        return matchIndex;
+    }
+
+    public void setMatchIndex(long index) {
+        matchIndex = index;
+    }
+
+    public void onResponse(Message.Health health, long roundTripSampleMs) {
+        reported = health;
+        responseNanos = context.getLoop().getNanoTime();
+        silentTickCount = 0;
+        roundTripMs =
+                Math.clamp(roundTripSampleMs, roundTripMs, context.getSettings().electionTimeoutMs());
+    }
+
+    public void onTick() {
+        silentTickCount++;
+        roundTripMs = roundTripMs * 7 / 8;
+        System.arraycopy(recentCommitIndexes, 1, recentCommitIndexes, 0, RECENT_TICK_COUNT - 1);
+        recentCommitIndexes[RECENT_TICK_COUNT - 1] = context.log().getCommitIndex();
+    }
+
+    /** Returns a decaying maximum, which includes the queueing and pauses of overloaded machines. */
+    int getRoundTripMs() {
+        return roundTripMs;
+    }
+
+    boolean isSilentFor(int timeoutCount) {
+        return silentTickCount > timeoutCount * context.getTimeoutTicks(roundTripMs);
+    }
+
+    public boolean isResponsive() {
+        return reported != null && !isSilentFor(1);
+    }
+
+    public boolean isVoter() {
+        return Memberships.isVoter(context.log().getEffectiveMembership(), node.id());
+    }
+
+    public boolean isDiskFull() {
+        return reported != null && reported.isDiskFull();
+    }
+
+    public boolean isCaughtUp() {
+        return reported != null
+                && isResponsive()
+                && !reported.isRecovering()
+                && matchIndex > 0
+                && reported.appliedIndex() >= recentCommitIndexes[0];
+    }
+
+    public ReplicaStatus.Follower getStatus() {
+        long silenceMs = TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - responseNanos);
+        long lagEntryCount = context.log().getCommitIndex() - (reported == null ? 0 : reported.appliedIndex());
+        return new ReplicaStatus.Follower(node, isVoter(), silenceMs, Math.max(0, lagEntryCount), isCaughtUp());
+    }
+}

@@ -1,0 +1,83 @@
+package io.postrider.replication.raft;
+
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.replication.store.EntryIndex;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.LogRecord;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Message;
+import java.util.List;
+
+/** Follows one leader in one term: stores its entries and acknowledges them when they are durable. */
+final class FollowerRole {
+    private final ReplicaContext context;
+    private final ConsensusListener listener;
+    private final ShardLog log;
+    private Peer leader;
+    private long matchIndex;
+    private long acknowledgedIndex;
+    private long acceptedSequence;
+    private int silentTickCount;
+
+    FollowerRole(ReplicaContext context, ConsensusListener listener, Peer leader) {
+        this.context = context;
+        this.listener = listener;
+        this.leader = leader;
+        log = context.log();
+    }
+
+    long getLeaderId() {
+        return leader.getNodeId();
+    }
+
+    int getSilentTickCount() {
+        return silentTickCount;
+    }
+
+    void onTick() {
+        silentTickCount++;
+    }
+
+    void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
+        leader = sender;
+        silentTickCount = 0;
+        matchIndex = Math.max(matchIndex, log.getCommitIndex());
+        EntryIndex index = log.getIndex();
+        long previousIndex = append.previous().index();
+        if (previousIndex > matchIndex && !index.contains(append.previous())) {
+            sendResponse(
+                    append.sequence(), false, previousIndex > index.getLastIndex() ? index.getLastIndex() : matchIndex);
+            return;
+        }
+        for (LogRecord entry : entries) {
+            if (entry.index() > matchIndex && !index.contains(new LogPosition(entry.term(), entry.index()))) {
+                log.appendEntry(entry);
+            }
+        }
+        matchIndex = Math.max(matchIndex, previousIndex + entries.size());
+        acceptedSequence = Math.max(acceptedSequence, append.sequence());
+        long commitIndex = Math.min(append.commitIndex(), matchIndex);
+        if (commitIndex > log.getCommitIndex()) {
+            listener.onCommitted(commitIndex);
+        }
+        if (entries.isEmpty() || log.getDurableIndex() >= matchIndex) {
+            sendAcknowledgement();
+        }
+    }
+
+    void onEntriesDurable() {
+        if (Math.min(matchIndex, log.getDurableIndex()) > acknowledgedIndex) {
+            sendAcknowledgement();
+        }
+    }
+
+    private void sendAcknowledgement() {
+        acknowledgedIndex = Math.min(matchIndex, log.getDurableIndex());
+        sendResponse(acceptedSequence, true, acknowledgedIndex);
+    }
+
+    private void sendResponse(long sequence, boolean isAccepted, long index) {
+        context.send(
+                leader, new Message.AppendResponse(log.getTerm(), sequence, isAccepted, index, listener.getHealth()));
+    }
+}

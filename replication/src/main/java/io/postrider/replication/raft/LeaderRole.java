@@ -1,0 +1,195 @@
+package io.postrider.replication.raft;
+
+import java.util.Arrays;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.store.LogRecord;
+import io.postrider.replication.store.RecordType;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: appends and commits entries, and confirms reads. */
+final class LeaderRole {
+    private static final int QUORUM_TIMEOUT_COUNT = 2;
+    private static final int DISK_TIMEOUT_COUNT = 4;
+
+    private final ReplicaContext context;
+    private final ConsensusListener listener;
+    private final ShardLog log;
+    private final long startNanos;
+    private final long firstIndex;
+    private final List<Replicator> replicators = new ArrayList<>();
+    private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
+    private List<FollowerHealth> followers = List.of();
+    private long lastSequence;
+    private boolean isFlushScheduled;
+    private boolean isHeartbeatDue;
+    private long durableIndexAtTick;
+    private int stalledTickCount;
+
+    private record Confirmation(long sequence, Runnable callback) {}
+
+    LeaderRole(ReplicaContext context, ConsensusListener listener) {
+        this.context = context;
+        this.listener = listener;
+        log = context.log();
+        startNanos = context.getLoop().getNanoTime();
+        firstIndex = log.getIndex().getLastIndex() + 1;
+        updateReplicators();
+        appendEntry(RecordType.TERM_START, Slice.EMPTY);
+    }
+
+    List<FollowerHealth> listFollowers() {
+        return followers;
+    }
+
+    long getReplicatedIndex() {
+        long index = log.getCommitIndex();
+        for (FollowerHealth follower : followers) {
+            index = Math.min(index, follower.getMatchIndex());
+        }
+        return index;
+    }
+
+    long allocateSequence() {
+        lastSequence = Math.max(lastSequence + 1, getElapsedMicros());
+        return lastSequence;
+    }
+
+    void appendEntry(RecordType type, Slice payload) {
+        log.appendEntry(
+                new LogRecord(type, log.getShardId(), log.getIndex().getLastIndex() + 1, log.getTerm(), payload));
+        if (type == RecordType.MEMBERSHIP) {
+            updateReplicators();
+        }
+        scheduleFlush();
+    }
+
+    void confirmLeadership(Runnable callback) {
+        confirmations.add(new Confirmation(lastSequence + 1, callback));
+        isHeartbeatDue = true;
+        scheduleFlush();
+    }
+
+    void onResponse(long nodeId, Message.AppendResponse response) {
+        Replicator replicator = findReplicator(nodeId);
+        if (replicator != null) {
+            replicator.onResponse(response, (getElapsedMicros() - response.sequence()) / 1000);
+            advanceCommitIndex();
+            replicator.sendNewEntries();
+            completeConfirmations();
+            listener.onFollowerProgress();
+        }
+    }
+
+    /**
+     * Commits what a quorum has. Two conditions go beyond Raft so that a replica with a rolled-back disk finds every
+     * committed entry on a voter: the quorum includes the leader, and it has the last membership entry.
+     */
+    void advanceCommitIndex() {
+        long durableIndex = log.getDurableIndex();
+        long index = Math.min(
+                durableIndex,
+                findQuorumValue(replicator -> replicator.getHealth().getMatchIndex()));
+        if (index > log.getCommitIndex()
+                && index >= Math.max(firstIndex, log.getIndex().getLastMembershipIndex())) {
+            listener.onCommitted(index);
+        }
+    }
+
+    void onTick() {
+        long durableIndex = log.getDurableIndex();
+        boolean isFollowerAhead = false;
+        for (Replicator replicator : replicators) {
+            FollowerHealth health = replicator.getHealth();
+            health.onTick();
+            replicator.sendHeartbeat();
+            isFollowerAhead |= health.isVoter() && health.getMatchIndex() > durableIndex;
+        }
+        stalledTickCount = isFollowerAhead && durableIndex == durableIndexAtTick ? stalledTickCount + 1 : 0;
+        durableIndexAtTick = durableIndex;
+    }
+
+    /** Returns false if no quorum responds, or if the local disk has stalled while another has not. */
+    boolean canCommit() {
+        return findQuorumValue(replicator -> replicator.getHealth().isSilentFor(QUORUM_TIMEOUT_COUNT) ? 0 : 1) > 0
+                && stalledTickCount <= DISK_TIMEOUT_COUNT * context.getTimeoutTicks(0);
+    }
+
+    void close() {
+        replicators.forEach(Replicator::close);
+        replicators.clear();
+        confirmations.clear();
+    }
+
+    private long getElapsedMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(context.getLoop().getNanoTime() - startNanos);
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            context.getLoop().execute(this::flushAppends);
+        }
+    }
+
+    private void flushAppends() {
+        isFlushScheduled = false;
+        for (Replicator replicator : replicators) {
+            replicator.sendNewEntries();
+            if (isHeartbeatDue) {
+                replicator.sendHeartbeat();
+            }
+        }
+        isHeartbeatDue = false;
+        completeConfirmations();
+    }
+
+    private void completeConfirmations() {
+        while (!confirmations.isEmpty()
+                && confirmations.getFirst().sequence() <= findQuorumValue(Replicator::getConfirmedSequence)) {
+            confirmations.removeFirst().callback().run();
+        }
+    }
+
+/** Returns the highest value that enough other voters have reached to form a quorum with this leader. */
+private long findQuorumValue(ToLongFunction<Replicator> getValue) {
+int voterCount = 0;
+voterValues[voterCount++] = Long.MAX_VALUE;
+for (Replicator replicator : replicators) { if (replicator.getHealth().isVoter()) { voterValues[voterCount++] = getValue.applyAsLong(replicator); } }
+Arrays.sort(voterValues, 0, voterCount);
+return voterValues[voterCount - Memberships.getQuorumSize(log.getEffectiveMembership())];
+}
+
+    private @Nullable Replicator findReplicator(long nodeId) {
+        for (Replicator replicator : replicators) {
+            if (replicator.getHealth().getNode().id() == nodeId) {
+                return replicator;
+            }
+        }
+        return null;
+    }
+
+    /** A removed member never gets the entry that removes it, so it can still be elected if that entry is lost. */
+    private void updateReplicators() {
+        List<Replicator> updated = new ArrayList<>();
+        for (NodeInfo node : Memberships.listMembers(log.getEffectiveMembership())) {
+            if (node.id() != context.getNodeId()) {
+                Replicator existing = findReplicator(node.id());
+                updated.add(existing == null ? new Replicator(context, listener, this, node) : existing);
+            }
+        }
+        replicators.removeAll(updated);
+        replicators.forEach(Replicator::close);
+        replicators.clear();
+        replicators.addAll(updated);
+        followers = updated.stream().map(Replicator::getHealth).toList();
+    }
+}

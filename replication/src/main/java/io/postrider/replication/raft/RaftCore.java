@@ -1,0 +1,206 @@
+package io.postrider.replication.raft;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.LogRecord;
+import io.postrider.replication.store.RecordType;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Message;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Pipelined Raft with pre-vote and check-quorum. It handles terms and votes, and is in exactly one of three roles. */
+public final class RaftCore implements Consensus {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftCore.class);
+
+    /** Lets the other follower notice the same disconnect before it is asked for its pre-vote. */
+    private static final int DISCONNECT_DELAY_MS = 10;
+
+    private final ReplicaContext context;
+    private final ConsensusListener listener;
+    private final ShardLog log;
+    private @Nullable LeaderRole leader;
+    private @Nullable FollowerRole follower;
+    private @Nullable CandidateRole candidate;
+    private long replicatedIndex;
+    private int roundTripMs;
+
+    public RaftCore(ReplicaContext context, ConsensusListener listener) {
+        this.context = context;
+        this.listener = listener;
+        log = context.log();
+        boolean isFirstVoter = log.getEffectiveMembership().voters().getFirst().id() == context.getNodeId();
+        becomeCandidate(isFirstVoter ? 0 : context.getSettings().heartbeatMs());
+    }
+
+    @Override
+    public void onMessage(Peer sender, Message.RaftMessage message, List<LogRecord> entries) {
+        boolean isPreVote = message instanceof Message.VoteRequest request && request.isPreVote();
+        if (message.term() > log.getTerm() && !isPreVote) {
+            log.setTermAndVote(message.term(), 0);
+            becomeCandidate(context.getSettings().heartbeatMs() + roundTripMs);
+        }
+        boolean isCurrent = message.term() == log.getTerm();
+        switch (message) {
+            case Message.Append append when isCurrent -> onAppend(sender, append, entries);
+            case Message.Append _ ->
+                context.send(sender, new Message.AppendResponse(log.getTerm(), 0, false, 0, listener.getHealth()));
+            case Message.VoteRequest request when isPreVote -> onPreVoteRequest(sender, request);
+            case Message.VoteRequest request -> onVoteRequest(sender, request);
+            case Message.VoteResponse response -> {
+                if (candidate != null) {
+                    candidate.onResponse(sender.getNodeId(), response);
+                }
+            }
+            case Message.AppendResponse response -> {
+                if (isCurrent && leader != null) {
+                    leader.onResponse(sender.getNodeId(), response);
+                }
+            }
+            case Message.TimeoutNow timeout -> {
+                if (isCurrent && timeout.last().equals(log.getIndex().getLastPosition())) {
+                    becomeCandidate(context.getSettings().heartbeatMs()).startVote();
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onTick() {
+        if (leader != null) {
+            leader.onTick();
+            if (!leader.canCommit()) {
+                LOGGER.warn(
+                        "shard {}: stepping down, because no quorum responds or the disk has stalled",
+                        log.getShardId());
+                becomeCandidate(context.getSettings().heartbeatMs());
+            }
+        } else if (follower != null) {
+            follower.onTick();
+            if (follower.getSilentTickCount() > context.getTimeoutTicks(roundTripMs)) {
+                LOGGER.info("shard {}: the leader of term {} is silent", log.getShardId(), log.getTerm());
+                becomeCandidate(0);
+            }
+        }
+    }
+
+    @Override
+    public void onDisconnect(long nodeId) {
+        if (follower != null && follower.getLeaderId() == nodeId) {
+            becomeCandidate(DISCONNECT_DELAY_MS);
+        }
+    }
+
+    @Override
+    public void onEntriesDurable() {
+        if (leader != null) {
+            leader.advanceCommitIndex();
+        } else if (follower != null) {
+            follower.onEntriesDurable();
+        }
+    }
+
+    @Override
+    public long getLeaderId() {
+        if (leader != null) {
+            return context.getNodeId();
+        }
+        return follower == null ? 0 : follower.getLeaderId();
+    }
+
+    @Override
+    public long getReplicatedIndex() {
+        return leader == null ? replicatedIndex : leader.getReplicatedIndex();
+    }
+
+    @Override
+    public void appendEntry(RecordType type, Slice payload) {
+        Objects.requireNonNull(leader).appendEntry(type, payload);
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+        Objects.requireNonNull(leader).confirmLeadership(callback);
+    }
+
+    @Override
+    public List<FollowerHealth> listFollowers() {
+        return leader == null ? List.of() : leader.listFollowers();
+    }
+
+    @Override
+    public void close() {
+        leaveRole();
+    }
+
+    private void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
+        if (follower == null) {
+            leaveRole();
+            follower = new FollowerRole(context, listener, sender);
+        }
+        replicatedIndex = append.replicatedIndex();
+        roundTripMs = append.roundTripMs();
+        follower.onAppend(sender, append, entries);
+    }
+
+    private void onPreVoteRequest(Peer sender, Message.VoteRequest request) {
+        // The ticks of two followers are out of phase, so the one that is asked may have counted one less.
+        boolean hasLiveLeader = leader != null
+                || (follower != null
+                        && follower.getLeaderId() != sender.getNodeId()
+                        && follower.getSilentTickCount() < context.getTimeoutTicks(roundTripMs));
+        boolean isGranted = !hasLiveLeader && request.term() > log.getTerm() && isUpToDate(request.last());
+        boolean isPreferred = sender.getNodeId() < context.getNodeId()
+                || !request.last().equals(log.getIndex().getLastPosition());
+        if (isGranted && isPreferred && candidate != null) {
+            candidate.cancelPreVote();
+        }
+        context.send(sender, new Message.VoteResponse(log.getTerm(), request.nonce(), true, isGranted));
+    }
+
+    private void onVoteRequest(Peer sender, Message.VoteRequest request) {
+        boolean isGranted = request.term() == log.getTerm()
+                && (log.getVotedFor() == 0 || log.getVotedFor() == sender.getNodeId())
+                && isUpToDate(request.last());
+        if (isGranted) {
+            log.setTermAndVote(request.term(), sender.getNodeId());
+        }
+        Message response = new Message.VoteResponse(log.getTerm(), request.nonce(), false, isGranted);
+        context.store().runWhenDurable(() -> context.send(sender, response));
+    }
+
+    private boolean isUpToDate(LogPosition last) {
+        return last.isAtLeast(log.getIndex().getLastPosition()) && listener.isElectable(last);
+    }
+
+    /** The first pre-vote starts after a random delay of one to two times {@code minDelayMs}. */
+    private CandidateRole becomeCandidate(int minDelayMs) {
+        leaveRole();
+        int delayMs = minDelayMs + context.getLoop().getRandom().nextInt(minDelayMs + 1);
+        candidate = new CandidateRole(context, delayMs, roundTripMs, this::becomeLeader);
+        return candidate;
+    }
+
+    private void becomeLeader() {
+        leaveRole();
+        leader = new LeaderRole(context, listener);
+        listener.onElected(log.getIndex().getLastIndex());
+    }
+
+    private void leaveRole() {
+        follower = null;
+        if (candidate != null) {
+            candidate.close();
+            candidate = null;
+        }
+        if (leader != null) {
+            leader.close();
+            leader = null;
+            listener.onSteppedDown();
+        }
+    }
+}

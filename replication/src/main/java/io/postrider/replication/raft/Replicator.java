@@ -1,0 +1,139 @@
+package io.postrider.replication.raft;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.replication.store.EntryCache;
+import io.postrider.replication.store.EntryIndex;
+import io.postrider.replication.store.LogRecord;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.wire.Message;
+import java.util.List;
+
+/**
+ * Streams a leader's log to one member, with up to a window of bytes unacknowledged. A lost frame shows as a rejection
+ * of the next append or heartbeat; the stream then pauses until a probe has found the end of the member's log.
+ */
+final class Replicator {
+    private final ReplicaContext context;
+    private final ConsensusListener listener;
+    private final LeaderRole leader;
+    private final FollowerHealth health;
+    private final EntryIndex index;
+    private final Peer peer;
+    private long sentIndex;
+    private long windowStartIndex;
+    private long minResponseSequence = 1;
+    private long confirmedSequence;
+    private boolean isProbing;
+    private boolean isLoading;
+    private boolean isClosed;
+
+    Replicator(ReplicaContext context, ConsensusListener listener, LeaderRole leader, NodeInfo node) {
+        this.context = context;
+        this.listener = listener;
+        this.leader = leader;
+        health = new FollowerHealth(context, node);
+        index = context.log().getIndex();
+        peer = context.getPeer(node);
+        sentIndex = index.getLastIndex();
+        windowStartIndex = sentIndex;
+    }
+
+    FollowerHealth getHealth() {
+        return health;
+    }
+
+    /** Returns the highest sequence at whose arrival the member was still in this leader's term. */
+    long getConfirmedSequence() {
+        return confirmedSequence;
+    }
+
+    void sendHeartbeat() {
+        sendAppend(Math.max(sentIndex, index.getBaseIndex()), List.of());
+    }
+
+    void sendNewEntries() {
+        EntryCache cache = context.log().getCache();
+        int frameBytes = context.getSettings().frameBytes();
+        while (canSendEntries()) {
+            List<LogRecord> entries = cache.getEntries(sentIndex + 1, index.getLastIndex(), frameBytes);
+            if (entries.isEmpty()) {
+                isLoading = true;
+                cache.loadEntries(sentIndex + 1, index.getLastIndex(), frameBytes, this::onLoaded, this::onDamage);
+            } else {
+                sendEntries(entries);
+            }
+        }
+    }
+
+    void onResponse(Message.AppendResponse response, long roundTripMs) {
+        health.onResponse(response.health(), response.sequence() > confirmedSequence ? roundTripMs : 0);
+        confirmedSequence = Math.max(confirmedSequence, response.sequence());
+        if (response.sequence() < minResponseSequence || response.index() > index.getLastIndex()) {
+            return;
+        }
+        isProbing = !response.isAccepted();
+        if (response.isAccepted()) {
+            minResponseSequence = response.sequence();
+            health.setMatchIndex(Math.max(health.getMatchIndex(), response.index()));
+            windowStartIndex = health.getMatchIndex();
+            sentIndex = Math.max(sentIndex, windowStartIndex);
+            return;
+        }
+        // The match index falls if the member's disk was rolled back.
+        health.setMatchIndex(Math.min(health.getMatchIndex(), response.index()));
+        sentIndex = response.index();
+        minResponseSequence = leader.allocateSequence();
+        if (sentIndex < index.getBaseIndex()) {
+            listener.offerSnapshot(peer);
+        } else {
+            sendHeartbeat();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+    }
+
+    private boolean canSendEntries() {
+        return !isProbing
+                && !isLoading
+                && !isClosed
+                && sentIndex >= index.getBaseIndex()
+                && sentIndex < index.getLastIndex()
+                && index.countBytes(windowStartIndex, sentIndex)
+                        < context.getSettings().windowBytes();
+    }
+
+    private void onLoaded(List<LogRecord> entries) {
+        isLoading = false;
+        if (canSendEntries() && !entries.isEmpty() && entries.getFirst().index() == sentIndex + 1) {
+            sendEntries(entries);
+        }
+        sendNewEntries();
+    }
+
+    private void onDamage(long lastIndex) {
+        isLoading = false;
+        if (!isClosed) {
+            listener.onEntriesDamaged(lastIndex);
+        }
+    }
+
+    private void sendEntries(List<LogRecord> entries) {
+        sendAppend(sentIndex, entries);
+        sentIndex += entries.size();
+    }
+
+    private void sendAppend(long previousIndex, List<LogRecord> entries) {
+        ShardLog log = context.log();
+        Message append = new Message.Append(
+                log.getTerm(),
+                leader.allocateSequence(),
+                index.getPosition(previousIndex),
+                log.getCommitIndex(),
+                leader.getReplicatedIndex(),
+                health.getRoundTripMs());
+        context.send(peer, append, entries);
+    }
+}

@@ -1,0 +1,135 @@
+package io.postrider.replication.snapshot;
+
+import io.postrider.core.log.StateMachine;
+import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.store.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica takes a snapshot and how much log it keeps, so that disk use follows the size of its state. */
+public final class Compactor {
+    /** Bounds the entry index, which takes about 60 bytes of heap per entry. */
+    private static final int MAX_ENTRY_COUNT = 500_000;
+
+    private static final int PINNED_BYTES_FACTOR = 4;
+    private static final int IDLE_TICKS = 200;
+    private static final int MIN_RETRY_TICKS = 10;
+
+    private final ReplicaContext context;
+    private final ShardLog log;
+    private final StateMachine stateMachine;
+    private @Nullable SnapshotWriter writer;
+    private @Nullable Relocation relocation;
+    private long damagedIndex = -1;
+    private int writingTickCount;
+    private int retryTickCount;
+    private boolean hasFailed;
+    private long indexAtTick;
+    private int idleTickCount;
+
+    public Compactor(ReplicaContext context, StateMachine stateMachine) {
+        this.context = context;
+        this.stateMachine = stateMachine;
+        log = context.log();
+    }
+
+    /** Requests a new snapshot that replaces the current one and the entries up to {@code lastIndex}. */
+    public void replaceDamagedData(long lastIndex) {
+        damagedIndex = Math.max(damagedIndex, lastIndex);
+    }
+
+    /**
+     * Called once per heartbeat period.
+     *
+     * @param stateIndex the index that the state machine's state belongs to, or -1 during a restore
+     * @param neededIndex the index after which other members need the entries
+     */
+    public void onTick(long stateIndex, long neededIndex) {
+        writingTickCount++;
+        retryTickCount = Math.max(0, retryTickCount - 1);
+        idleTickCount = stateIndex == indexAtTick ? Math.min(idleTickCount + 1, IDLE_TICKS) : 0;
+        indexAtTick = stateIndex;
+        long limitBytes = 2 * PINNED_BYTES_FACTOR * getThresholdBytes();
+        boolean isRetained = neededIndex >= log.getIndex().getBaseIndex()
+                && log.countPinnedBytes(neededIndex) < limitBytes
+                && !context.store().isDiskFull();
+        log.retainEntriesAfter(isRetained ? neededIndex : Long.MAX_VALUE);
+        onApplied(stateIndex);
+        long snapshotIndex = log.getSnapshotPosition().index();
+        if (writer == null
+                && (relocation == null || relocation.isFinished())
+                && log.getCommitIndex() == snapshotIndex) {
+            long entryBytes =
+                    log.getIndex().countBytes(snapshotIndex, log.getIndex().getLastIndex());
+            if (log.countPinnedBytes(snapshotIndex) > limitBytes + PINNED_BYTES_FACTOR * entryBytes) {
+                relocation = new Relocation(log, context.getSettings().frameBytes());
+            }
+        }
+    }
+
+    /** Starts a snapshot of the state at {@code stateIndex} if one is due. */
+    public void onApplied(long stateIndex) {
+        boolean isPossible = writer == null
+                && stateIndex >= log.getSnapshotPosition().index()
+                && !(hasFailed && retryTickCount > 0)
+                && context.store().hasSpaceForSnapshots();
+        if (isPossible && isSnapshotDue(stateIndex)) {
+            writingTickCount = 0;
+            writer = new SnapshotWriter(
+                    context, stateMachine.beginSnapshot(), log.getIndex().getPosition(stateIndex), this::onWritten);
+        }
+    }
+
+    /** Abandons the work in progress. */
+    public void cancelWork() {
+        if (writer != null) {
+            writer.cancel();
+            writer = null;
+        }
+        if (relocation != null) {
+            relocation.cancel();
+        }
+    }
+
+    /** Small snapshots cost at most a quarter of the log's writes; large ones about as much as the log. */
+    private long getThresholdBytes() {
+        long minBytes = context.getSettings().snapshotLogBytes();
+        return Math.clamp(4 * getSnapshotBytes(), minBytes, getSnapshotBytes() + 8 * minBytes);
+    }
+
+    private long getSnapshotBytes() {
+        SnapshotInfo snapshot = log.getSnapshot();
+        return snapshot == null ? 0 : snapshot.byteCount();
+    }
+
+    private boolean isSnapshotDue(long stateIndex) {
+        if (damagedIndex >= 0 && stateIndex >= damagedIndex) {
+            return true;
+        }
+        long snapshotIndex = log.getSnapshotPosition().index();
+        if (stateIndex == snapshotIndex) {
+            return false;
+        }
+        long thresholdBytes = getThresholdBytes();
+        long pinnedLimitBytes = idleTickCount < IDLE_TICKS
+                ? PINNED_BYTES_FACTOR * thresholdBytes
+                : getSnapshotBytes() + context.getSettings().maxSegmentBytes();
+        return log.getIndex().countBytes(snapshotIndex, stateIndex) > thresholdBytes
+                || log.countPinnedBytes(snapshotIndex) > pinnedLimitBytes
+                || stateIndex - snapshotIndex > MAX_ENTRY_COUNT
+                || (context.store().isDiskFull() && retryTickCount == 0);
+    }
+
+    private void onWritten(@Nullable SnapshotInfo snapshot) {
+        writer = null;
+        hasFailed = snapshot == null;
+        retryTickCount = MIN_RETRY_TICKS + 4 * writingTickCount;
+        if (snapshot != null) {
+            log.setSnapshot(snapshot);
+            if (snapshot.position().index() >= damagedIndex) {
+                log.removeEntriesThrough(damagedIndex);
+                damagedIndex = -1;
+            }
+        }
+    }
+}

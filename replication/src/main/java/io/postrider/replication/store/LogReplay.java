@@ -1,0 +1,88 @@
+package io.postrider.replication.store;
+
+import io.postrider.protocol.codec.MalformedDataException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Rebuilds the shards from the segments. A segment is read up to its first invalid record. Every segment starts with
+ * the state and last position of every shard, so a gap shows as an index that does not reach back to the snapshot.
+ */
+final class LogReplay {
+    private static final int READ_AHEAD_BYTES = 256 << 10;
+
+    private final Map<Integer, ShardState> states = new TreeMap<>();
+    private final Map<Integer, EntryIndex> indexes = new TreeMap<>();
+    private final byte[] watermark;
+    private boolean isWatermarkReached;
+
+    LogReplay(List<Segment> segments, byte[] watermark) throws IOException {
+        this.watermark = watermark;
+        for (Segment segment : segments) {
+            replaySegment(segment);
+        }
+    }
+
+    /** Returns whether the disk has everything that was acknowledged before this start. */
+    boolean isWatermarkReached() {
+        return isWatermarkReached;
+    }
+
+    Map<Integer, ShardState> getStates() {
+        return states;
+    }
+
+    EntryIndex getIndex(int shardId) {
+        return indexes.computeIfAbsent(shardId, _ -> new EntryIndex());
+    }
+
+    private void replaySegment(Segment segment) throws IOException {
+        RecordReader reader = segment.openReader(READ_AHEAD_BYTES);
+        long position = segment.header().toRecord().getByteCount();
+        for (LogRecord record = reader.readRecord(position); record != null; record = reader.readRecord(position)) {
+            if (record.index() < 0) {
+                throw new MalformedDataException("record index " + record.index() + " is negative");
+            } else if (record.type().isEntry()) {
+                replayEntry(record, segment, position);
+            } else if (record.type() == RecordType.SHARD_STATE) {
+                replayState(record);
+            }
+            position += record.getByteCount();
+            if (record.type() == RecordType.BATCH_END) {
+                isWatermarkReached |= Arrays.equals(watermark, SegmentWrite.encodeWatermark(segment, position));
+                position += LogRecord.getPadding(position, segment.header().blockBytes())
+                        .length();
+            }
+        }
+    }
+
+    private void replayState(LogRecord record) {
+        states.put(record.shardId(), ShardState.CODEC.decode(record.payload()));
+        EntryIndex index = getIndex(record.shardId());
+        LogPosition last = new LogPosition(record.term(), record.index());
+        if (index.contains(last)) {
+            index.removeAfter(last.index());
+        } else {
+            index.reset(last);
+        }
+    }
+
+    private void replayEntry(LogRecord record, Segment segment, long position) {
+        EntryIndex index = getIndex(record.shardId());
+        long previousIndex = record.index() - 1;
+        if (previousIndex < index.getBaseIndex() || previousIndex > index.getLastIndex()) {
+            index.reset(new LogPosition(EntryIndex.UNKNOWN_TERM, previousIndex));
+        } else if (index.contains(new LogPosition(record.term(), record.index()))) {
+            StoredEntry relocated = index.getEntry(record.index());
+            relocated.segment = segment;
+            relocated.position = position;
+            return;
+        } else if (previousIndex < index.getLastIndex()) {
+            index.removeAfter(previousIndex);
+        }
+        index.addEntry(record, new StoredEntry(record, segment, position));
+    }
+}

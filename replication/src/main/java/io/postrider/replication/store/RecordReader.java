@@ -1,0 +1,46 @@
+package io.postrider.replication.store;
+
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.disk.DiskFile;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies the records of one file through a read-ahead buffer. All calls block. */
+public final class RecordReader {
+    private final DiskFile file;
+    private final long fileBytes;
+    private final long salt;
+    private final int readAheadBytes;
+    private byte[] buffer = new byte[0];
+    private long bufferPosition;
+
+    public RecordReader(DiskFile file, long salt, int readAheadBytes) throws IOException {
+        this.file = file;
+        this.salt = salt;
+        this.readAheadBytes = readAheadBytes;
+        fileBytes = file.getSize();
+    }
+
+    /** Returns null if no intact record starts at {@code position}. */
+    public @Nullable LogRecord readRecord(long position) throws IOException {
+        Slice header = readRange(position, LogRecord.HEADER_BYTES);
+        if (header == null) {
+            return null;
+        }
+        int length = LogRecord.HEADER_BYTES + LittleEndian.getInt(header.array(), header.offset() + Integer.BYTES);
+        Slice bytes = length < LogRecord.HEADER_BYTES ? null : readRange(position, length);
+        return bytes == null ? null : LogRecord.decode(salt + position, bytes);
+    }
+
+    private @Nullable Slice readRange(long position, int length) throws IOException {
+        if (position + length > fileBytes) {
+            return null;
+        }
+        if (position < bufferPosition || position + length > bufferPosition + buffer.length) {
+            buffer = file.read(position, Math.max(length, readAheadBytes));
+            bufferPosition = position;
+        }
+        return length > buffer.length ? null : new Slice(buffer, (int) (position - bufferPosition), length);
+    }
+}

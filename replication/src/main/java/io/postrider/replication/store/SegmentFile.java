@@ -1,0 +1,62 @@
+package io.postrider.replication.store;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.disk.Disk;
+import io.postrider.replication.disk.DiskFile;
+import java.io.IOException;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/** A file that holds one segment after another. Its name carries no order, so recycling it changes no metadata. */
+final class SegmentFile {
+    static final String PREFIX = "segment-";
+
+    private final Disk disk;
+    private final String name;
+    private final long capacity;
+    private @Nullable DiskFile handle;
+
+    SegmentFile(Disk disk, String name, long capacity, @Nullable DiskFile handle) {
+        this.disk = disk;
+        this.name = name;
+        this.capacity = capacity;
+        this.handle = handle;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    long getCapacity() {
+        return capacity;
+    }
+
+    /** Returns the handle. The first call blocks to create the file durably. */
+    synchronized DiskFile open() throws IOException {
+        if (handle == null) {
+            DiskFile created = disk.openFile(name);
+            disk.syncDirectory();
+            handle = created;
+        }
+        return handle;
+    }
+
+    /** Writes zeros, because fdatasync is fast only on blocks that were written before. */
+    void preallocate() throws IOException {
+        Slice zeros = Slice.of(new byte[(int) Math.min(capacity, 64 << 10)]);
+        DiskFile file = open();
+        file.write(0, Collections.nCopies((int) (capacity / zeros.length()), zeros));
+        file.sync();
+    }
+
+    synchronized void close() throws IOException {
+        if (handle != null) {
+            handle.close();
+        }
+    }
+
+    void delete() throws IOException {
+        close();
+        disk.deleteFile(name);
+    }
+}

@@ -1,0 +1,164 @@
+package io.postrider.replication.store;
+
+import io.postrider.replication.api.HostEnvironment;
+import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.replication.disk.Disk;
+import io.postrider.replication.disk.DiskFile;
+import io.postrider.replication.disk.DiskQueue;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The segments in use, and the spare files that later segments overwrite. */
+final class SegmentPool {
+    private static final int SPARE_EXPIRY_TICKS = 200;
+
+    private final HostEnvironment environment;
+    private final DiskQueue bulkQueue;
+    private final ArrayDeque<Segment> liveSegments = new ArrayDeque<>();
+    private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+    private long tickCount;
+    private boolean isPreallocating;
+
+    private record Spare(SegmentFile file, long expiryTick) {}
+
+    SegmentPool(HostEnvironment environment, DiskQueue bulkQueue) {
+        this.environment = environment;
+        this.bulkQueue = bulkQueue;
+    }
+
+    /** Opens the existing files, which blocks, and returns the live segments in order. */
+    List<Segment> openFiles() throws IOException {
+        Disk disk = environment.disk();
+        disk.syncDirectory();
+        List<Segment> found = new ArrayList<>();
+        for (String name : disk.listFiles()) {
+            if (name.startsWith(SegmentFile.PREFIX)) {
+                DiskFile handle = disk.openFile(name);
+                // The previous process may have died between a write and its fsync.
+                handle.sync();
+                SegmentFile file = new SegmentFile(disk, name, handle.getSize(), handle);
+                SegmentHeader header = SegmentHeader.read(file);
+                if (header == null) {
+                    recycleFile(file, 0);
+                } else {
+                    found.add(new Segment(file, header, 0));
+                }
+            }
+        }
+        found.sort(Comparator.comparingLong(segment -> segment.header().sequence()));
+        for (Segment segment : found) {
+            if (segment.header().sequence() < found.getLast().header().firstLiveSequence()) {
+                recycleFile(segment.file(), 0);
+            } else {
+                addSegment(segment.file(), segment.header());
+            }
+        }
+        if (spares.isEmpty() && disk.getFreeBytes() > environment.settings().reserveBytes()) {
+            SegmentFile file = createFile(environment.settings().minSegmentBytes());
+            file.preallocate();
+            recycleFile(file, 0);
+        }
+        return List.copyOf(liveSegments);
+    }
+
+    /** Starts the next segment in a spare file, or else in a new file that grows as it is written. */
+    Segment startSegment() {
+        long sequence =
+                liveSegments.isEmpty() ? 1 : liveSegments.getLast().header().sequence() + 1;
+        long firstLiveSequence =
+                liveSegments.isEmpty() ? 1 : liveSegments.getFirst().header().sequence();
+        long salt = environment.loop().getRandom().nextLong();
+        return addSegment(
+                spares.isEmpty()
+                        ? createFile(chooseCapacity())
+                        : spares.removeLast().file(),
+                new SegmentHeader(
+                        sequence,
+                        salt,
+                        firstLiveSequence,
+                        environment.settings().blockBytes()));
+    }
+
+    /** Preallocates a file in the background unless a spare exists. */
+    void prepareSpare() {
+        if (isPreallocating || !spares.isEmpty()) {
+            return;
+        }
+        isPreallocating = true;
+        SegmentFile file = createFile(chooseCapacity());
+        bulkQueue.submitUpdate(
+                file::preallocate,
+                () -> {
+                    isPreallocating = false;
+                    recycleFile(file, 0);
+                },
+                () -> {
+                    isPreallocating = false;
+                    bulkQueue.submitCleanup(file::delete);
+                });
+    }
+
+    long getFirstSequence() {
+        return liveSegments.getFirst().header().sequence();
+    }
+
+    void releaseSegmentsBefore(long sequence) {
+        long minCapacity = chooseCapacity() / 4;
+        while (getFirstSequence() < sequence) {
+            recycleFile(liveSegments.removeFirst().file(), minCapacity);
+        }
+    }
+
+    /** Deletes spares that are no longer used. On a full disk two remain, so that commits can continue. */
+    void onTick(boolean isDiskFull) {
+        tickCount++;
+        if (isDiskFull
+                ? spares.size() > 2
+                : spares.size() > 1 && spares.getFirst().expiryTick() < tickCount) {
+            bulkQueue.submitCleanup(spares.removeFirst().file()::delete);
+        }
+    }
+
+    List<SegmentFile> listFiles() {
+        List<SegmentFile> files = new ArrayList<>();
+        liveSegments.forEach(segment -> files.add(segment.file()));
+        spares.forEach(spare -> files.add(spare.file()));
+        return files;
+    }
+
+    private Segment addSegment(SegmentFile file, SegmentHeader header) {
+        liveSegments.add(new Segment(
+                file,
+                header,
+                liveSegments.isEmpty() ? 0 : liveSegments.getLast().getEndOffset()));
+        return liveSegments.getLast();
+    }
+
+    private void recycleFile(SegmentFile file, long minCapacity) {
+        if (file.getCapacity() < Math.max(minCapacity, environment.settings().minSegmentBytes())) {
+            bulkQueue.submitCleanup(file::delete);
+        } else {
+            spares.add(new Spare(file, tickCount + SPARE_EXPIRY_TICKS));
+        }
+    }
+
+    /** Segments grow with the log, so that a small log takes little space and a large one few files. */
+    private long chooseCapacity() {
+        long liveBytes = liveSegments.isEmpty()
+                ? 0
+                : liveSegments.getLast().getEndOffset()
+                        - liveSegments.getFirst().startOffset();
+        ReplicationSettings settings = environment.settings();
+        return Math.clamp(Long.highestOneBit(liveBytes / 2), settings.minSegmentBytes(), settings.maxSegmentBytes());
+    }
+
+    private SegmentFile createFile(long capacity) {
+        String name = SegmentFile.PREFIX
+                + HexFormat.of().toHexDigits(environment.loop().getRandom().nextLong());
+        return new SegmentFile(environment.disk(), name, capacity, null);
+    }
+}

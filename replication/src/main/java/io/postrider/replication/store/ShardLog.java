@@ -1,0 +1,297 @@
+package io.postrider.replication.store;
+
+import io.postrider.protocol.cluster.Membership;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The entries and persistent state of one replica. Changes show at once, and become durable in their order. */
+public final class ShardLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
+
+    private final SegmentStore store;
+    private final EntryIndex index;
+    private final EntryCache cache;
+    private long term;
+    private long votedFor;
+    private long commitIndex;
+    private long lostIndex;
+    private boolean isRecovering;
+    private Membership committedMembership;
+    private @Nullable SnapshotInfo snapshot;
+    private long durableIndex;
+    private long resetBatchNumber;
+    private long notifiedBatchNumber;
+    private long retainedIndex;
+    private Runnable durabilityListener = () -> {};
+
+    ShardLog(SegmentStore store, ShardState state, EntryIndex index, boolean isDiskCurrent) {
+        this.store = store;
+        this.index = index;
+        term = state.term();
+        votedFor = state.votedFor();
+        commitIndex = state.commitIndex();
+        lostIndex = state.lostIndex();
+        isRecovering = state.isRecovering() || !isDiskCurrent;
+        committedMembership = state.membership();
+        snapshot = state.snapshot();
+        LogPosition start = getSnapshotPosition();
+        if (index.getBaseIndex() > start.index() || index.getLastIndex() < Math.max(start.index(), commitIndex)) {
+            LOGGER.warn(
+                    "shard {}: the log after index {} is damaged and will be copied from a peer",
+                    getShardId(),
+                    start.index());
+            lostIndex = Math.max(lostIndex, commitIndex);
+            commitIndex = start.index();
+            isRecovering = true;
+            index.reset(start);
+        } else if (index.getPosition(index.getBaseIndex()).term() == EntryIndex.UNKNOWN_TERM) {
+            index.removeThrough(start);
+        }
+        durableIndex = index.getLastIndex();
+        cache = new EntryCache(index, store.getCacheBudget(), store.getBulkQueue());
+    }
+
+    public int getShardId() {
+        return committedMembership.shardId();
+    }
+
+    public EntryIndex getIndex() {
+        return index;
+    }
+
+    public EntryCache getCache() {
+        return cache;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getVotedFor() {
+        return votedFor;
+    }
+
+    public void setTermAndVote(long newTerm, long nodeId) {
+        term = newTerm;
+        votedFor = nodeId;
+        saveState();
+    }
+
+    public boolean isRecovering() {
+        return isRecovering;
+    }
+
+    /** Returns the highest committed index that damage has removed from this replica, or 0. */
+    public long getLostIndex() {
+        return lostIndex;
+    }
+
+    public void finishRecovery() {
+        isRecovering = false;
+        lostIndex = 0;
+        saveState();
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Raises the commit index, which is saved only along with other state. */
+    public void setCommitIndex(long newCommitIndex) {
+        commitIndex = newCommitIndex;
+        Membership membership = index.findMembershipAt(commitIndex);
+        if (membership != null && membership.version() > committedMembership.version()) {
+            setCommittedMembership(membership);
+        }
+    }
+
+    public Membership getCommittedMembership() {
+        return committedMembership;
+    }
+
+    public void setCommittedMembership(Membership membership) {
+        committedMembership = membership;
+        saveState();
+    }
+
+    /** Returns the membership that decides quorums: the newest, whether committed or not. */
+    public Membership getEffectiveMembership() {
+        Membership last = index.findMembershipAt(Long.MAX_VALUE);
+        return last != null && last.version() > committedMembership.version() ? last : committedMembership;
+    }
+
+    /** Returns the memberships in the log that are not known to be committed. */
+    public List<Membership> listPendingMemberships() {
+        return index.listMemberships().stream()
+                .filter(membership -> membership.version() > committedMembership.version())
+                .toList();
+    }
+
+    /** Sets the callback that runs when appended entries have become durable. */
+    public void setDurabilityListener(Runnable listener) {
+        durabilityListener = listener;
+    }
+
+    public long getDurableIndex() {
+        long batchCount = store.getWriter().getDurableBatchCount();
+        while (durableIndex < index.getLastIndex() && index.getEntry(durableIndex + 1).batchNumber <= batchCount) {
+            durableIndex++;
+        }
+        return resetBatchNumber <= batchCount ? durableIndex : 0;
+    }
+
+    /** Appends an entry, in place of any entries at and after its index. */
+    public void appendEntry(LogRecord record) {
+        if (record.index() <= commitIndex || record.index() > index.getLastIndex() + 1) {
+            throw new IllegalArgumentException("entry index " + record.index() + " is not between commitIndex "
+                    + commitIndex + " and the end of the log");
+        }
+        store.reserveSpace(record.getByteCount());
+        if (record.index() <= index.getLastIndex()) {
+            cache.removeRange(record.index(), index.getLastIndex());
+            index.removeAfter(record.index() - 1);
+            durableIndex = Math.min(durableIndex, record.index() - 1);
+        }
+        LogWriter writer = store.getWriter();
+        StoredEntry entry = new StoredEntry(record, writer.getSegment(), writer.getPosition());
+        writer.appendRecord(record);
+        entry.batchNumber = writer.getLastBatchNumber();
+        index.addEntry(record, entry);
+        cache.addEntry(record, entry);
+        if (notifiedBatchNumber != entry.batchNumber) {
+            notifiedBatchNumber = entry.batchNumber;
+            writer.runWhenDurable(() -> durabilityListener.run());
+        }
+    }
+
+    /** Copies all entries after the snapshot to the current segment, so that older segments can be recycled. */
+    public void relocateEntries(List<LogRecord> records) {
+        // A checkpoint among the copies would make the replay discard those before it.
+        store.reserveSpace(index.countBytes(getSnapshotPosition().index(), index.getLastIndex()));
+        LogWriter writer = store.getWriter();
+        for (LogRecord record : records) {
+            StoredEntry entry = index.getEntry(record.index());
+            entry.segment = writer.getSegment();
+            entry.position = writer.getPosition();
+            writer.appendRecord(record);
+            cache.removeRange(record.index(), record.index());
+            cache.addEntry(record, entry);
+        }
+        // This keeps the entries in the heap until their copies can be read.
+        resetBatchNumber = writer.getLastBatchNumber();
+        writer.runWhenDurable(() -> durabilityListener.run());
+    }
+
+    /** Removes from the heap the entries that are applied and on all members, and others if memory is short. */
+    public void evictEntries(long replicatedIndex, long appliedIndex) {
+        cache.evictEntries(Math.min(replicatedIndex, appliedIndex), appliedIndex, getDurableIndex());
+    }
+
+    public @Nullable SnapshotInfo getSnapshot() {
+        return snapshot;
+    }
+
+    public LogPosition getSnapshotPosition() {
+        return snapshot == null ? LogPosition.ZERO : snapshot.position();
+    }
+
+    /** Adopts a durable snapshot file. Unless the log contains its position, the log restarts there. */
+    public void setSnapshot(SnapshotInfo newSnapshot) {
+        if (!index.contains(newSnapshot.position())) {
+            replaceContent(newSnapshot);
+        } else {
+            replaceSnapshot(newSnapshot);
+        }
+    }
+
+    /**
+     * Discards the entries and the snapshot, and marks the replica as recovering.
+     *
+     * @param isHistoryValid false if a forced recovery has replaced the history that the entries belonged to
+     */
+    public void discardContent(Membership membership, boolean isHistoryValid) {
+        committedMembership = membership;
+        lostIndex = isHistoryValid ? Math.max(lostIndex, commitIndex) : 0;
+        isRecovering = true;
+        replaceContent(null);
+    }
+
+    /** Returns the segment space from the entry after {@code entryIndex} to the end of the store's log. */
+    public long countPinnedBytes(long entryIndex) {
+        if (entryIndex >= index.getLastIndex()) {
+            return 0;
+        }
+        LogWriter writer = store.getWriter();
+        return writer.getSegment().startOffset()
+                + writer.getPosition()
+                - index.getEntry(entryIndex + 1).segment.startOffset();
+    }
+
+    /** Keeps the entries after {@code entryIndex} on disk even if the snapshot includes them. */
+    public void retainEntriesAfter(long entryIndex) {
+        retainedIndex = entryIndex;
+    }
+
+    /** Forgets entries that the snapshot includes. */
+    public void removeEntriesThrough(long entryIndex) {
+        if (entryIndex > index.getBaseIndex()) {
+            cache.removeRange(index.getBaseIndex() + 1, entryIndex);
+            index.removeThrough(index.getPosition(entryIndex));
+            durableIndex = Math.max(durableIndex, entryIndex);
+        }
+    }
+
+    long getFirstNeededSequence() {
+        long afterIndex = Math.max(
+                index.getBaseIndex(),
+                Math.min(retainedIndex, getSnapshotPosition().index()));
+        return afterIndex < index.getLastIndex() ? getSequence(afterIndex + 1) : Long.MAX_VALUE;
+    }
+
+    void removeEntriesBeforeSegment(long sequence) {
+        long entryIndex = index.getBaseIndex();
+        while (entryIndex < index.getLastIndex() && getSequence(entryIndex + 1) < sequence) {
+            entryIndex++;
+        }
+        removeEntriesThrough(entryIndex);
+    }
+
+    LogRecord createStateRecord() {
+        ShardState state =
+                new ShardState(term, votedFor, commitIndex, lostIndex, isRecovering, committedMembership, snapshot);
+        LogPosition last = index.getLastPosition();
+        return new LogRecord(
+                RecordType.SHARD_STATE, getShardId(), last.index(), last.term(), ShardState.CODEC.encode(state));
+    }
+
+    void saveState() {
+        LogRecord record = createStateRecord();
+        store.reserveSpace(record.getByteCount());
+        store.getWriter().appendRecord(record);
+    }
+
+    private long getSequence(long entryIndex) {
+        return index.getEntry(entryIndex).segment.header().sequence();
+    }
+
+    private void replaceContent(@Nullable SnapshotInfo newSnapshot) {
+        LogPosition start = newSnapshot == null ? LogPosition.ZERO : newSnapshot.position();
+        cache.removeRange(index.getBaseIndex() + 1, index.getLastIndex());
+        index.reset(start);
+        commitIndex = start.index();
+        durableIndex = start.index();
+        replaceSnapshot(newSnapshot);
+        resetBatchNumber = store.getWriter().getLastBatchNumber();
+    }
+
+    private void replaceSnapshot(@Nullable SnapshotInfo newSnapshot) {
+        SnapshotInfo previous = snapshot;
+        snapshot = newSnapshot;
+        saveState();
+        if (previous != null) {
+            store.deleteSnapshot(getShardId(), previous);
+        }
+    }
+}

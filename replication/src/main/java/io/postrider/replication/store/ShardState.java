@@ -1,0 +1,23 @@
+package io.postrider.replication.store;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.codec.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica stores besides its entries. It outlives a deleted replica, whose membership then excludes the node.
+ *
+ * @param votedFor a node id, or 0
+ * @param lostIndex the highest committed index that damage has removed from this replica, or 0
+ * @param membership the newest membership known to be committed, which may be ahead of the log
+ */
+record ShardState(
+        long term,
+        long votedFor,
+        long commitIndex,
+        long lostIndex,
+        boolean isRecovering,
+        Membership membership,
+        @Nullable SnapshotInfo snapshot) {
+    static final Codec<ShardState> CODEC = Codec.of(ShardState.class);
+}

@@ -1,0 +1,22 @@
+package io.postrider.replication.store;
+
+import java.util.HexFormat;
+
+/**
+ * Describes a complete snapshot file.
+ *
+ * @param fileId a random number that names this node's copy
+ * @param salt a random number in the checksums, which all copies share
+ * @param position the last entry that the snapshot includes
+ */
+public record SnapshotInfo(long fileId, long salt, LogPosition position, long byteCount, int blockBytes) {
+    static final String FILE_PREFIX = "snapshot-";
+
+    public SnapshotInfo {
+        SegmentHeader.checkBlockBytes(blockBytes);
+    }
+
+    public static String getFileName(int shardId, long fileId) {
+        return FILE_PREFIX + shardId + "-" + HexFormat.of().toHexDigits(fileId);
+    }
+}

@@ -1,0 +1,27 @@
+package io.postrider.replication.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** The location of an entry, and its content while that is in the heap. */
+final class StoredEntry {
+    final long term;
+    final int byteCount;
+    Segment segment;
+    long position;
+
+    /** The total size of the shard's entries up to and including this one, from an arbitrary origin. */
+    long endOffset;
+
+    /** The batch that writes the entry, or 0 if it was found on disk. */
+    long batchNumber;
+
+    @Nullable
+    LogRecord cachedRecord;
+
+    StoredEntry(LogRecord record, Segment segment, long position) {
+        this.segment = segment;
+        this.position = position;
+        term = record.term();
+        byteCount = record.getByteCount();
+    }
+}

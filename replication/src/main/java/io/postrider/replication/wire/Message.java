@@ -1,0 +1,66 @@
+package io.postrider.replication.wire;
+
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.SnapshotInfo;
+import java.util.List;
+
+/** What the replicas of one shard say to each other. */
+public sealed interface Message {
+    /** A message of the consensus protocol. */
+    sealed interface RaftMessage extends Message {
+        long term();
+    }
+
+    /**
+     * Precedes the entries of its envelope. Without entries it is a heartbeat, which is answered without an fsync.
+     *
+     * @param sequence the microseconds since the leader's election, made unique
+     * @param replicatedIndex the last index that all members have
+     * @param roundTripMs the leader's estimate, by which the follower extends its timeouts
+     */
+    record Append(
+            long term, long sequence, LogPosition previous, long commitIndex, long replicatedIndex, int roundTripMs)
+            implements RaftMessage {}
+
+    /**
+     * Answers the {@link Append} with {@code sequence} and, if accepted, all before it.
+     *
+     * @param index if accepted, the last durable entry that matches the leader's log; else where to try next
+     */
+    record AppendResponse(long term, long sequence, boolean isAccepted, long index, Health health)
+            implements RaftMessage {}
+
+    /**
+     * Asks for a vote. A pre-vote changes no state.
+     *
+     * @param nonce tells this candidacy from one in the same term that a rolled-back disk has forgotten
+     */
+    record VoteRequest(long term, long nonce, boolean isPreVote, LogPosition last) implements RaftMessage {}
+
+    record VoteResponse(long term, long nonce, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+
+    /** Tells a follower whose log ends at {@code last} to start an election without a pre-vote. */
+    record TimeoutNow(long term, LogPosition last) implements RaftMessage {}
+
+    /** Spreads a committed membership, which creates or deletes the receiver's replica, and asks for its state. */
+    record StateQuery(long nonce, Membership committed) implements Message {}
+
+    record StateResponse(long nonce, long term, LogPosition last, Membership committed, List<Membership> pending)
+            implements Message {}
+
+    /** Tells a follower that the entries it needs are gone, and what to download instead. */
+    record SnapshotOffer(SnapshotInfo snapshot, Membership committed) implements Message {}
+
+    record SnapshotRead(long fileId, long position, int length) implements Message {}
+
+    /** Answers a {@link SnapshotRead}. {@code bytes} is empty if the file is no longer available. */
+    record SnapshotData(long fileId, long position, Slice bytes) implements Message {}
+
+    /** Reports that a downloaded snapshot failed verification. */
+    record SnapshotDamaged(long fileId) implements Message {}
+
+    /** The condition of a follower. */
+    record Health(long appliedIndex, boolean isRecovering, boolean isDiskFull) {}
+}
