@@ -95,20 +95,25 @@ final class Recovery {
         return required;
     }
 
-/**
- * A voter asks every member, because any of them may have formed a quorum with it alone, if need be in a membership
- * that the others have not seen. A learner cannot have become a voter unnoticed by a quorum of the voters.
- */
-private Set<String> listMissingNodes() {
-Set<String> names = new TreeSet<>();
-for (Membership membership : listMemberships()) {
-boolean isVoter = Memberships.isVoter(membership, context.getNodeId());
-List<String> missing = (isVoter ? Memberships.listMembers(membership) : membership.voters()).stream()
-.filter(node -> node.id() != context.getNodeId() && !answers.containsKey(node.id())).map(NodeInfo::getName).toList();
-if (isVoter || membership.voters().size() - missing.size() < Memberships.getQuorumSize(membership)) { names.addAll(missing); }
-}
-return names;
-}
+    /**
+     * A voter asks every member, because any of them may have formed a quorum with it alone, if need be in a membership
+     * that the others have not seen. A learner cannot have become a voter unnoticed by a quorum of the voters.
+     */
+    private Set<String> listMissingNodes() {
+        Set<String> names = new TreeSet<>();
+        for (Membership membership : listMemberships()) {
+            boolean isVoter = Memberships.isVoter(membership, context.getNodeId());
+            List<String> missing = (isVoter ? Memberships.listMembers(membership) : membership.voters())
+                    .stream()
+                            .filter(node -> node.id() != context.getNodeId() && !answers.containsKey(node.id()))
+                            .map(NodeInfo::getName)
+                            .toList();
+            if (isVoter || membership.voters().size() - missing.size() < Memberships.getQuorumSize(membership)) {
+                names.addAll(missing);
+            }
+        }
+        return names;
+    }
 
     /** Returns every membership that may be in effect somewhere. */
     private List<Membership> listMemberships() {

@@ -261,13 +261,13 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
                 if (response.isAccepted()) {
                     return true;
                 }
-                if ((int) response.sequence() == 0) {
+                if ((response.sequence() & 0xffffffffL) == 0) {
                     state.responseReceived(-1, node.getClock().millis());
                     if (state.isRequestBackoffSet()) {
                         return false;
                     }
                 } else if (!state.responseReceived(
-                        (int) response.sequence(), node.getClock().millis())) {
+                        (response.sequence() & 0xffffffffL), node.getClock().millis())) {
                     return false;
                 }
                 state.matchIndex(Math.min(state.matchIndex(), response.index()));

@@ -145,7 +145,7 @@ final class MicroRaftModel {
                         .setPreviousLogTerm((int) append.previous().term())
                         .setCommitIndex(append.commitIndex())
                         .setQuerySequenceNumber(append.sequence() >>> 32)
-                        .setFlowControlSequenceNumber((int) append.sequence())
+                        .setFlowControlSequenceNumber(append.sequence() & 0xffffffffL)
                         .setLogEntries(entries.stream()
                                 .map(entry -> createEntry(
                                         entry.index(),
@@ -189,7 +189,7 @@ final class MicroRaftModel {
                         .setTerm((int) response.term())
                         .setLastLogIndex(response.index())
                         .setQuerySequenceNumber(response.sequence() >>> 32)
-                        .setFlowControlSequenceNumber((int) response.sequence())
+                        .setFlowControlSequenceNumber(response.sequence() & 0xffffffffL)
                         .build()
                 : FACTORY.createAppendEntriesFailureResponseBuilder()
                         .setGroupId(0)
@@ -197,7 +197,7 @@ final class MicroRaftModel {
                         .setTerm((int) response.term())
                         .setExpectedNextIndex(response.index() + 2)
                         .setQuerySequenceNumber(response.sequence() >>> 32)
-                        .setFlowControlSequenceNumber((int) response.sequence())
+                        .setFlowControlSequenceNumber(response.sequence() & 0xffffffffL)
                         .build();
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.replication.raft;
 
-import java.util.Arrays;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.store.LogRecord;
@@ -9,6 +8,7 @@ import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -26,7 +26,7 @@ final class LeaderRole {
     private final long firstIndex;
     private final List<Replicator> replicators = new ArrayList<>();
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
-private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
+    private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
     private List<FollowerHealth> followers = List.of();
     private long lastSequence;
     private boolean isFlushScheduled;
@@ -159,14 +159,18 @@ private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
         }
     }
 
-/** Returns the highest value that enough other voters have reached to form a quorum with this leader. */
-private long findQuorumValue(ToLongFunction<Replicator> getValue) {
-int voterCount = 0;
-voterValues[voterCount++] = Long.MAX_VALUE;
-for (Replicator replicator : replicators) { if (replicator.getHealth().isVoter()) { voterValues[voterCount++] = getValue.applyAsLong(replicator); } }
-Arrays.sort(voterValues, 0, voterCount);
-return voterValues[voterCount - Memberships.getQuorumSize(log.getEffectiveMembership())];
-}
+    /** Returns the highest value that enough other voters have reached to form a quorum with this leader. */
+    private long findQuorumValue(ToLongFunction<Replicator> getValue) {
+        int voterCount = 0;
+        voterValues[voterCount++] = Long.MAX_VALUE;
+        for (Replicator replicator : replicators) {
+            if (replicator.getHealth().isVoter()) {
+                voterValues[voterCount++] = getValue.applyAsLong(replicator);
+            }
+        }
+        Arrays.sort(voterValues, 0, voterCount);
+        return voterValues[voterCount - Memberships.getQuorumSize(log.getEffectiveMembership())];
+    }
 
     private @Nullable Replicator findReplicator(long nodeId) {
         for (Replicator replicator : replicators) {

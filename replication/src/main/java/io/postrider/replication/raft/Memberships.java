@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Queries and single-member changes of a {@link Membership}. Nodes are compared by id. */
 public final class Memberships {
     /** Three, and a fourth while a live voter is replaced. */
-public static final int MAX_VOTER_COUNT = 4;
+    public static final int MAX_VOTER_COUNT = 4;
 
     private static final int EPOCH_SHIFT = 32;
 

@@ -151,9 +151,12 @@ public final class SegmentStore {
         runWhenDurable(() -> bulkQueue.submitCleanup(() -> environment.disk().deleteFile(name)));
     }
 
-    private void onSpaceChecked(long byteCount) { isCheckingSpace = false; freeBytes = byteCount; }
+    private void onSpaceChecked(long byteCount) {
+        isCheckingSpace = false;
+        freeBytes = byteCount;
+    }
 
-private void writeCheckpoint() {
+    private void writeCheckpoint() {
         logs.values().forEach(log -> writer.appendRecord(log.createStateRecord()));
     }
 
