@@ -53,8 +53,8 @@ final class Proposer {
     }
 
     void confirmLeadership(Runnable callback) {
-        long readIndex = log.getCommitIndex();
-        consensus.confirmLeadership(() -> applier.runWhenApplied(readIndex, callback));
+
+        consensus.confirmLeadership(() -> applier.runWhenApplied(log.getCommitIndex(), callback));
     }
 
     long getPendingBytes() {

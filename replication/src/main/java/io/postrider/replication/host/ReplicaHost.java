@@ -24,12 +24,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The replicas of one event loop, with their shared store and connections. Call it on that loop. */
 public final class ReplicaHost {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
 
     private final HostEnvironment environment;
     private final HostListener listener;
@@ -190,13 +187,15 @@ public final class ReplicaHost {
     private void startReplicaIfMember(ShardLog log) {
         if (!Memberships.isMember(
                 log.getCommittedMembership(), environment.node().id())) {
+            if (log.getIndex().getLastIndex() > 0) {
+                log.discardContent(log.getCommittedMembership(), true);
+            }
             return;
         }
         ShardReplica replica =
-                new ShardReplica(new ReplicaContext(environment, store, batcher, log), listener, damaged -> {
-                    if (replicas.get(log.getShardId()) == damaged) {
-                        LOGGER.warn(
-                                "shard {}: stored data is damaged and will be copied from a peer", log.getShardId());
+                new ShardReplica(new ReplicaContext(environment, store, batcher, log), listener, unusable -> {
+                    if (replicas.get(log.getShardId()) == unusable) {
+
                         resetReplica(log, log.getCommittedMembership());
                     }
                 });

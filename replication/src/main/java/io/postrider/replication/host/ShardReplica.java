@@ -37,6 +37,7 @@ final class ShardReplica implements ConsensusListener {
     private final ReplicaContext context;
     private final ShardLog log;
     private final HostListener listener;
+    private final Consumer<ShardReplica> onUnusable;
     private final ReplicaHandle handle;
     private final Applier applier;
     private final Compactor compactor;
@@ -47,15 +48,19 @@ final class ShardReplica implements ConsensusListener {
     private @Nullable SnapshotDownload download;
     private boolean isClosed;
 
-    /** {@code onDamage} must replace this replica by an empty one. */
-    ShardReplica(ReplicaContext context, HostListener listener, Consumer<ShardReplica> onDamage) {
+    /** {@code onUnusable} must discard this replica, whose data is damaged or whose log has removed it. */
+    ShardReplica(ReplicaContext context, HostListener listener, Consumer<ShardReplica> onUnusable) {
+        this.onUnusable = onUnusable;
         this.context = context;
         this.listener = listener;
         log = context.log();
         handle = new ReplicaHandle(context);
         StateMachine stateMachine = listener.onReplicaCreated(handle);
         compactor = new Compactor(context, stateMachine);
-        applier = new Applier(context, stateMachine, this::onApplied, () -> onDamage.accept(this));
+        applier = new Applier(context, stateMachine, this::onApplied, () -> {
+            LOGGER.warn("shard {}: stored data is damaged and will be copied from a peer", log.getShardId());
+            onUnusable.accept(this);
+        });
         snapshotServer = new SnapshotServer(context, () -> onEntriesDamaged(0));
     }
 
@@ -288,7 +293,9 @@ final class ShardReplica implements ConsensusListener {
     private void onMembershipCommitted() {
         spreadMembership();
         context.store().runWhenDurable(() -> {
-            if (!isClosed) {
+            if (!Memberships.isMember(log.getCommittedMembership(), context.getNodeId())) {
+                onUnusable.accept(this);
+            } else if (!isClosed) {
                 listener.onMembershipChanged(handle);
             }
         });

@@ -185,11 +185,8 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
 
     @Override
     public void appendEntry(RecordType type, Slice payload) {
-        if (node.replicate(MicroRaftModel.createCommand(type, payload, baseVersion))
-                .isCompletedExceptionally()) {
-            throw new IllegalStateException(
-                    "MicroRaft refused an entry; its limit is " + MAX_PENDING_ENTRY_COUNT + " pending entries");
-        }
+        // Throws if MicroRaft has refused the entry.
+        node.replicate(MicroRaftModel.createCommand(type, payload, baseVersion)).getNow(null);
     }
 
     @Override
@@ -198,7 +195,11 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
         node.query(callback, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
-                        callback.run();
+                        context.store().runWhenDurable(() -> {
+                            if (leaderTerm == term) {
+                                callback.run();
+                            }
+                        });
                     } else {
                         schedule(
                                 () -> {
@@ -228,6 +229,7 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
     }
 
     /** Applies the restart rule and the corrections, and returns whether MicroRaft should see the message. */
+    @SuppressWarnings("RefactorSwitch")
     private boolean filterMessage(long senderId, Message.RaftMessage message) {
         switch (message) {
             case Message.VoteRequest request -> {
@@ -271,7 +273,7 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
                     return false;
                 }
                 state.matchIndex(Math.min(state.matchIndex(), response.index()));
-                state.nextIndex(response.index() + 2);
+                state.nextIndex(Math.min(response.index(), log.getIndex().getLastIndex()) + 2);
                 return true;
             }
         }

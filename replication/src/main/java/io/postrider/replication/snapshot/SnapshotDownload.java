@@ -131,6 +131,7 @@ public final class SnapshotDownload implements Cancellable {
 
     private void onVerified() {
         isFinished = true;
+        file.close();
         if (!installer.test(copy)) {
             file.delete();
         }

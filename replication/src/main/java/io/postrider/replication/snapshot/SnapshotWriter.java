@@ -59,6 +59,7 @@ final class SnapshotWriter implements Cancellable {
             closeSource();
             SnapshotInfo snapshot = new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes);
             submitUpdate(file::makeDurable, () -> onFinished.accept(snapshot));
+            file.close();
             return;
         }
         LogRecord chunk = new LogRecord(

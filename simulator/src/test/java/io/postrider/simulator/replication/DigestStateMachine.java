@@ -1,13 +1,14 @@
 package io.postrider.simulator.replication;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
-import io.postrider.replication.api.Replica;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.core.log.StateMachine;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.postrider.replication.api.Replica;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /** Folds the entries into an order-sensitive digest, and checks the calling rules of {@link StateMachine}. */
 final class DigestStateMachine implements StateMachine {
@@ -129,6 +130,9 @@ final class DigestStateMachine implements StateMachine {
     }
 
     private long hashRetainedEntries() {
-        return retainedEntries.stream().map(entry -> Arrays.hashCode(entry.copyBytes())).toList().hashCode();
+        return retainedEntries.stream()
+                .map(entry -> Arrays.hashCode(entry.copyBytes()))
+                .toList()
+                .hashCode();
     }
 }

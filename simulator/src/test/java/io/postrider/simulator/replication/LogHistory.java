@@ -1,10 +1,11 @@
 package io.postrider.simulator.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What the replicas of one shard have applied. It fails as soon as two of them disagree. */
 final class LogHistory {

@@ -1,17 +1,18 @@
 package io.postrider.simulator.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.simulator.environment.NetworkFaults;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.postrider.simulator.environment.NetworkFaults;
-import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.replication.api.Replica;
-import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.simulator.environment.Scheduler;
-import io.postrider.simulator.environment.SimulatedDisk;
 import java.util.SplittableRandom;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Rounds of random faults, load and membership changes. In each round one node's disk may lose synced data. */
 final class RandomFaultRun {
@@ -50,7 +51,8 @@ final class RandomFaultRun {
         scheduler.runFor(15_000);
         for (ReplicaNode node : cluster.nodes) {
             List<String> names = node.disk.listFiles();
-            long snapshotCount = names.stream().filter(name -> name.startsWith("snapshot-")).count();
+            long snapshotCount =
+                    names.stream().filter(name -> name.startsWith("snapshot-")).count();
             assertThat(snapshotCount).as("snapshots in %s", names).isLessThanOrEqualTo(node.shards.size());
             assertThat((long) node.disk.getOpenFileCount()).as("open files").isEqualTo(names.size() - snapshotCount);
         }
@@ -61,7 +63,8 @@ final class RandomFaultRun {
         long maxGapMs = scheduler.drawLogUniform(1, 200);
         for (long count = scheduler.drawLogUniform(1, 100); count > 0; count--) {
             int shardId = random.nextInt(4) == 0 ? 1 : 0;
-            cluster.proposeEntry(shardId, (int) scheduler.drawLogUniform(1, random.nextInt(10) == 0 ? 20_000 : 1000), null);
+            cluster.proposeEntry(
+                    shardId, (int) scheduler.drawLogUniform(1, random.nextInt(10) == 0 ? 20_000 : 1000), null);
             for (DigestStateMachine leader : cluster.listLeaders(shardId)) {
                 if (scheduler.drawChance(0.1)) {
                     leader.checkLinearizableRead();
@@ -90,7 +93,8 @@ final class RandomFaultRun {
 
     private void injectFault(ReplicaNode node) {
         int kind = random.nextInt(22);
-        scheduler.trace(() -> "fault " + kind + " on node " + node.info.id() + ", unreliable disk on node " + unreliableNode.info.id());
+        scheduler.trace(() -> "fault " + kind + " on node " + node.info.id() + ", unreliable disk on node "
+                + unreliableNode.info.id());
         backups.get(node).add(node.disk.copyAfterPowerLoss());
         switch (kind) {
             case 0 -> node.kill();

@@ -1,19 +1,19 @@
 package io.postrider.simulator.replication;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.protocol.cluster.Membership;
-import io.postrider.replication.raft.Memberships;
-import io.postrider.simulator.environment.NetworkFaults;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.replication.raft.Memberships;
+import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.environment.SimulatedNetwork;
-import io.postrider.protocol.codec.Slice;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Five simulated nodes. Every shard starts on the first three. */
@@ -46,11 +46,16 @@ final class ReplicaCluster {
     }
 
     Membership getInitialMembership(int shardId) {
-        return new Membership(shardId, 1, nodes.stream().limit(3).map(node -> node.info).toList(), List.of());
+        return new Membership(
+                shardId, 1, nodes.stream().limit(3).map(node -> node.info).toList(), List.of());
     }
 
     List<DigestStateMachine> listLeaders(int shardId) {
-        return nodes.stream().filter(ReplicaNode::isResponsive).map(node -> node.shards.get(shardId)).filter(shard -> shard != null && shard.isLeader()).toList();
+        return nodes.stream()
+                .filter(ReplicaNode::isResponsive)
+                .map(node -> node.shards.get(shardId))
+                .filter(shard -> shard != null && shard.isLeader())
+                .toList();
     }
 
     Replica waitForLeader(int shardId) {
@@ -82,14 +87,18 @@ final class ReplicaCluster {
 
     void commitEntries(int shardId, int entryCount) {
         for (int count = 0; count < entryCount; count++) {
-            assertThat(tryCommitEntry(shardId, TIMEOUT_MS)).as(() -> "shard " + shardId + " commits: " + nodes).isTrue();
+            assertThat(tryCommitEntry(shardId, TIMEOUT_MS))
+                    .as(() -> "shard " + shardId + " commits: " + nodes)
+                    .isTrue();
         }
     }
 
     void waitUntil(String description, BooleanSupplier condition) {
         long deadlineMs = scheduler.getNowMs() + TIMEOUT_MS;
         while (!condition.getAsBoolean()) {
-            assertThat(scheduler.getNowMs()).as(() -> "waiting for " + description + ": " + nodes).isLessThan(deadlineMs);
+            assertThat(scheduler.getNowMs())
+                    .as(() -> "waiting for " + description + ": " + nodes)
+                    .isLessThan(deadlineMs);
             scheduler.runFor(20);
         }
     }

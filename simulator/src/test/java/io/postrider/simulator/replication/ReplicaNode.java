@@ -1,24 +1,25 @@
 package io.postrider.simulator.replication;
 
-import io.postrider.simulator.environment.Endpoint;
-import io.postrider.simulator.environment.Host;
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.replication.api.Replica;
-import io.postrider.replication.host.ReplicaHost;
 import io.postrider.replication.api.ReplicaStatus;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.host.ReplicaHost;
+import io.postrider.simulator.environment.Endpoint;
+import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.environment.SimulatedExecutor;
 import io.postrider.simulator.environment.SimulatedLoop;
 import io.postrider.simulator.environment.SimulatedProcess;
-import io.postrider.core.log.StateMachine;
-import java.util.TreeMap;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** A simulated machine that runs nothing but a {@link ReplicaHost}. */
 final class ReplicaNode implements HostListener {
     final NodeInfo info;
@@ -55,8 +56,14 @@ final class ReplicaNode implements HostListener {
         process = new SimulatedProcess(cluster.scheduler, machine, info.host());
         endpoint = new Endpoint(cluster.network, process, Role.NODE, info.id());
         cluster.network.listen(info, List.of(endpoint));
-        HostEnvironment environment = new HostEnvironment(info, new SimulatedLoop(process), endpoint, disk,
-                new SimulatedExecutor(process, () -> maxDiskLatencyNanos), new SimulatedExecutor(process, () -> maxDiskLatencyNanos), cluster.settings);
+        HostEnvironment environment = new HostEnvironment(
+                info,
+                new SimulatedLoop(process),
+                endpoint,
+                disk,
+                new SimulatedExecutor(process, () -> maxDiskLatencyNanos),
+                new SimulatedExecutor(process, () -> maxDiskLatencyNanos),
+                cluster.settings);
         try {
             host = ReplicaHost.open(environment, this);
         } catch (IOException exception) {
@@ -119,7 +126,10 @@ final class ReplicaNode implements HostListener {
 
     @Override
     public String toString() {
-        return "\n" + info.host() + " " + shards.values().stream().map(shard -> "\n  " + describeReplica(shard.replica)).toList();
+        return "\n" + info.host() + " "
+                + shards.values().stream()
+                        .map(shard -> "\n  " + describeReplica(shard.replica))
+                        .toList();
     }
 
     private static String describeReplica(Replica replica) {
