@@ -139,7 +139,7 @@ public final class CatalogShard implements ShardService {
         }
         // A controller that does not compile would refuse everything. Calling an absent hook only compiles it.
         AssignmentPublisher termPublisher = publisher;
-        evaluator.evaluate(List.of(new ControllerEvaluator.Call(source, "", Map.of())), reasons -> {
+        evaluator.evaluate(List.of(new ControllerEvaluator.Call(source, "compileOnly", Map.of())), reasons -> {
             String reason = reasons.getFirst();
             if (reason != null) {
                 responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, reason));

@@ -3,13 +3,11 @@ package io.postrider.core.directory;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryResponse;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -80,45 +78,40 @@ final class NameTable {
     }
 
     private void preserveEntry(String name, @Nullable MailboxLocation previous) {
-        if (cursor != null
-                && name.compareTo(cursor.lastName) > 0
-                && cursor.changedNames.add(name)
-                && previous != null) {
-            cursor.buffer.add(new NamedLocation(name, previous));
+        if (cursor != null && name.compareTo(cursor.lastName) > 0 && !cursor.preserved.containsKey(name)) {
+            cursor.preserved.put(name, previous);
         }
     }
 
     private final class SnapshotCursor implements Iterator<NamedLocation> {
-        private static final int BUFFERED_ENTRY_COUNT = 64;
+        /** The earlier values of the changed names after {@code lastName}; null for a name that did not exist. */
+        private final TreeMap<String, @Nullable MailboxLocation> preserved = new TreeMap<>();
 
-        private final Set<String> changedNames = new HashSet<>();
-        private final ArrayDeque<NamedLocation> buffer = new ArrayDeque<>();
         private String lastName = "";
+        private @Nullable MailboxLocation nextLocation;
 
         @Override
         public boolean hasNext() {
-            if (buffer.isEmpty()) {
-                fillBuffer();
+            while (nextLocation == null) {
+                Map.Entry<String, @Nullable MailboxLocation> entry = locations.higherEntry(lastName);
+                if (!preserved.isEmpty()
+                        && (entry == null || preserved.firstKey().compareTo(entry.getKey()) <= 0)) {
+                    entry = preserved.pollFirstEntry();
+                }
+                if (entry == null) {
+                    return false;
+                }
+                lastName = entry.getKey();
+                nextLocation = entry.getValue();
             }
-            return !buffer.isEmpty();
+            return true;
         }
 
         @Override
         public NamedLocation next() {
-            return buffer.remove();
-        }
-
-        private void fillBuffer() {
-            for (Map.Entry<String, MailboxLocation> entry :
-                    locations.tailMap(lastName, false).entrySet()) {
-                lastName = entry.getKey();
-                if (!changedNames.remove(lastName)) {
-                    buffer.add(new NamedLocation(lastName, entry.getValue()));
-                }
-                if (buffer.size() == BUFFERED_ENTRY_COUNT) {
-                    return;
-                }
-            }
+            NamedLocation entry = new NamedLocation(lastName, Objects.requireNonNull(nextLocation));
+            nextLocation = null;
+            return entry;
         }
     }
 }
