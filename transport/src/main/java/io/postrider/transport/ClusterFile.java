@@ -95,7 +95,12 @@ public record ClusterFile(
         return derived;
     }
 
-    public ClusterFile withRole(Role newRole) {
+    /** Returns the read-only HTTP token for metrics and the dashboard. */
+public String deriveMonitorToken() {
+return HexFormat.of().formatHex(Handshake.computeMac(deriveToken(Role.OPERATOR), "MONITOR", Slice.EMPTY));
+}
+
+public ClusterFile withRole(Role newRole) {
         return copy(newRole, seeds, routes);
     }
 

@@ -2,6 +2,7 @@ package io.postrider.cli.cluster;
 
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
+import io.postrider.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -76,9 +77,10 @@ public final class ClusterCommand {
             spec.commandLine()
                     .getErr()
                     .printf(
-                            "%d nodes are serving. Dashboard: http://%s/%nexport POSTRIDER_CLUSTER=%s%n",
+                            "%d nodes are serving. Dashboard: http://%s/#token=%s%nexport POSTRIDER_CLUSTER=%s%n",
                             cluster.listNodes().size(),
                             cluster.listNodes().getFirst().getAddress(),
+                            ClusterFile.read(cluster.getOperatorFile()).deriveMonitorToken(),
                             cluster.getOperatorFile());
         }
     }

@@ -116,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
                 .filter(controller ->
                         !downMachines.contains(controller.getNode().machineIndex()))
                 .toList();
-        ReadinessCheck.waitUntilServing(getOperatorFile(), expected);
+        ReadinessCheck.waitUntilServing(getOperatorFile(), expected, expected.size() == nodes.size());
     }
 
     /** Sends SIGTERM to all nodes, waits for them to exit and keeps the data. */

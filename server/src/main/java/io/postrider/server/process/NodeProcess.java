@@ -1,7 +1,19 @@
 package io.postrider.server.process;
 
-import io.netty.channel.Channel;
+import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.model.Limits;
+import io.postrider.replication.disk.FileDisk;
+import io.postrider.script.ScriptRuntime;
+import io.postrider.server.http.HttpServer;
+import io.postrider.server.http.NodeMonitor;
+import io.postrider.server.node.LoopEnvironment;
+import io.postrider.server.node.NodeConfig;
+import io.postrider.server.node.NodeRuntime;
+import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.ServiceFactory;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
@@ -10,16 +22,29 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects the node runtime to real threads, sockets and files. It lives until the process ends. */
-final class NodeProcess {
+final class NodeProcess implements NodeMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+    private static final long LOOP_TIMEOUT_SECONDS = 10;
 
     private final NodeOptions options;
     private final DataDirectory directory;
+    private final NodePageAllocator pages;
+    private final Transport transport;
+    private final NodeRuntime runtime;
+    private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 
     NodeProcess(NodeOptions options, Consumer<Throwable> failureHandler) throws IOException {
         this.options = options;
@@ -28,7 +53,7 @@ final class NodeProcess {
                 .withRoutes(options.routes());
         int coreCount = Runtime.getRuntime().availableProcessors();
         int loopCount = Integer.getInteger("postrider.loops", MachineShare.chooseLoopCount(coreCount));
-        directory = new DataDirectory(Path.of(options.dataDirectory()), cluster.clusterId(), loopCount);
+        directory = new DataDirectory(Path.of(options.dataDirectory()), cluster.clusterId(), Math.max(1, loopCount));
         InetSocketAddress advertised = Addresses.parseAddress(options.advertisedAddress(), Addresses.DEFAULT_PORT);
         NodeInfo self = new NodeInfo(
                 directory.getIdentity().nodeId(),
@@ -38,40 +63,96 @@ final class NodeProcess {
                 options.region(),
                 options.site(),
                 options.machine());
-        Transport transport = Transport.openNode(cluster, self, failureHandler);
+        pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
+        transport = Transport.openNode(cluster, self, failureHandler);
+        NodeConfig config = new NodeConfig(
+                self,
+                new ProcessInfo(ProcessHandle.current().pid(), options.dataDirectory(), Addresses.formatHttpUrl(self)),
+                cluster.listSeedNodes(),
+                cluster.failureDomain(),
+                new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
+                NodeSettings.DEFAULT);
+        runtime = new NodeRuntime(config, createEnvironments(self, cluster.limits()), ServiceFactory.DEFAULT);
+        runtime.start(failureHandler::accept);
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
-                new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new Transport.HttpService() {
-                    @Override
-                    public TransportLoop getLoop() {
-                        return transport.getLoop(0);
-                    }
-
-                    @Override
-                    public void initializeChannel(Channel channel) {
-                        var _ = channel.close();
-                    }
-                });
+                new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
         LOGGER.info(
-                "{} of {} listens on {} with {} loops and data in {}",
+                "{} on {} is at {}, with {} loops and data in {}",
                 self.getName(),
                 self.machine(),
-                options.bindAddress(),
+                config.process().httpUrl(),
                 self.loopCount(),
                 directory.getPath());
     }
 
-    void handOverLeadership() {
-        LOGGER.info("Stopping");
+    @Override
+    public boolean isServing() {
+        return runtime.isServing();
     }
 
-    /** Never returns. */
+    @Override
+    public byte[] formatMetrics() {
+        CompletableFuture<NodeReport> report = new CompletableFuture<>();
+        runtime.collectReport(report::complete);
+        return new NodeMetrics(
+                        report.orTimeout(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join(),
+                        transport.getStatistics(),
+                        pages)
+                .formatText();
+    }
+
+    void handOverLeadership() {
+        LOGGER.info("Stopping");
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        runtime.handOver(() -> done.complete(true));
+        if (!done.completeOnTimeout(false, LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
+            LOGGER.warn("The leaderships were not handed over within {} s", LOOP_TIMEOUT_SECONDS);
+        }
+    }
+
+    /** Logs each change of the node's state and bounds the log. Never returns. */
     void runMaintenance() throws InterruptedException {
+        String loggedReason = null;
         while (true) {
-            Thread.sleep(Duration.ofSeconds(5));
+            Thread.sleep(Duration.ofSeconds(2));
+            String reason = runtime.getWaitReason();
+            if (!reason.equals(loggedReason)) {
+                LOGGER.info("{}", reason.isEmpty() ? "Serving" : "Waiting: " + reason);
+                loggedReason = reason;
+            }
+            String rejection = lastRejection.getAndSet(null);
+            if (rejection != null) {
+                LOGGER.warn("{}", rejection);
+            }
             if (!options.logFile().isEmpty()) {
                 LogRotation.rotateIfLarge(Path.of(options.logFile()));
             }
         }
+    }
+
+    private List<LoopEnvironment> createEnvironments(NodeInfo self, Limits limits) throws IOException {
+        ScriptRuntime scripts = new ScriptRuntime(limits);
+        List<LoopEnvironment> environments = new ArrayList<>();
+        for (int index = 0; index < self.loopCount(); index++) {
+            TransportLoop loop = transport.getLoop(index);
+            loop.execute(() -> loop.addRejectionListener(lastRejection::set));
+            environments.add(new LoopEnvironment(
+                    loop,
+                    loop,
+                    new FileDisk(directory.getLoopDirectory(index)),
+                    createExecutor("log-" + index),
+                    createExecutor("bulk-" + index),
+                    scripts.createHandlerEngine(loop, self),
+                    scripts.createControllerEvaluator(loop),
+                    pages));
+        }
+        return environments;
+    }
+
+    private static Executor createExecutor(String threadName) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
     }
 }

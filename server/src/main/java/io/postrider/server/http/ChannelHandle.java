@@ -1,0 +1,40 @@
+package io.postrider.server.http;
+
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.MalformedDataException;
+import java.util.Base64;
+import java.util.zip.CRC32C;
+
+/** All that a node needs to continue a channel, so that no node keeps state for HTTP senders. */
+record ChannelHandle(String mailbox, long mailboxId, int channelId, String sender, long generation) {
+    private static final int VERSION = 1;
+    private static final Codec<ChannelHandle> CODEC = Codec.of(ChannelHandle.class);
+
+    static ChannelHandle parseText(String text) {
+        try {
+            ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text));
+            if (reader.readByte() == VERSION) {
+                ChannelHandle handle = CODEC.read(reader);
+                if (handle.formatText().equals(text)) {
+                    return handle;
+                }
+            }
+        } catch (IllegalArgumentException | MalformedDataException _) {
+            // Reported like a wrong checksum.
+        }
+        throw Parameters.createInvalidArgument("channel is not a handle that POST /v1/channels returned");
+    }
+
+    /** The checksum keeps a damaged handle from naming another sender's channel. */
+    String formatText() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(VERSION);
+        CODEC.write(writer, this);
+        CRC32C checksum = new CRC32C();
+        checksum.update(writer.getArray(), 0, writer.getSize());
+        writer.writeInt((int) checksum.getValue());
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+}

@@ -1,0 +1,72 @@
+package io.postrider.server.http;
+
+import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.client.Call;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client through which HTTP requests reach the cluster. */
+final class Gateway extends ClusterClient {
+    private final Router router;
+    private final RequestValidator validator;
+
+    Gateway(Router router, Limits limits) {
+        super(router);
+        this.router = router;
+        validator = new RequestValidator(limits, false);
+    }
+
+    /** The router may be used only inside {@link #runCall}. */
+    Router getRouter() {
+        return router;
+    }
+
+    RequestValidator getValidator() {
+        return validator;
+    }
+
+    String getName(Parameters parameters, String parameterName) {
+        String name = parameters.getText(parameterName);
+        throwIfFailed(validator.validateName(parameterName, name));
+        return name;
+    }
+
+    <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
+        return getRunner().runCall(name, options, body);
+    }
+
+    /** Makes {@code operation} the current step of {@code call}, and fails the call if the mailbox refuses it. */
+    void executeOperation(
+            Call<?> call,
+            String mailbox,
+            long mailboxId,
+            Operation operation,
+            ClusterAccess.OperationCallback onSuccess) {
+        RequestId requestId = operation instanceof Operation.Deduplicated
+                ? new RequestId(router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE), 1)
+                : RequestId.NONE;
+        call.setStep(router.execute(mailbox, mailboxId, requestId, operation, (answeringId, result) -> {
+            if (result instanceof Failure failure) {
+                call.finish(failure);
+            } else {
+                onSuccess.onResult(answeringId, result);
+            }
+        }));
+    }
+
+    static void throwIfFailed(@Nullable Failure failure) {
+        if (failure != null) {
+            throw new PostriderException(failure, false);
+        }
+    }
+}

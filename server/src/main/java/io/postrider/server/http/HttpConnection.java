@@ -1,0 +1,167 @@
+package io.postrider.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests of one connection in order. It buffers no body before the request is authorized. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private final Routes routes;
+    private final RequestMemory memory;
+    /** Holds pipelined input. Reading stops while a request runs, so one read bounds it. */
+    private final ArrayDeque<HttpObject> input = new ArrayDeque<>();
+
+    private Routes.@Nullable Invocation invocation;
+    private ByteWriter body = new ByteWriter(0);
+    private boolean keepAlive;
+    private boolean responding;
+
+    HttpConnection(Routes routes, RequestMemory memory) {
+        super(false);
+        this.routes = routes;
+        this.memory = memory;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        input.add(message);
+        processInput(context);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        discardRequest();
+        input.forEach(ReferenceCountUtil::release);
+        input.clear();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+
+    private void processInput(ChannelHandlerContext context) {
+        while (!responding && !input.isEmpty()) {
+            HttpObject message = input.remove();
+            try {
+                processMessage(context, message);
+            } catch (RuntimeException exception) {
+                // The rest of the body is skipped, because closing with unread input could discard the response.
+                discardRequest();
+                sendReply(context, HttpError.convertFailure(exception).createReply());
+            } finally {
+                ReferenceCountUtil.release(message);
+            }
+        }
+        context.channel().config().setAutoRead(input.isEmpty());
+    }
+
+    private void processMessage(ChannelHandlerContext context, HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            keepAlive = false;
+            throw Parameters.createInvalidArgument(
+                    "invalid HTTP request: " + message.decoderResult().cause().getMessage());
+        }
+        if (message instanceof HttpRequest request) {
+            // After a refusal, such a client may or may not send its body.
+            boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
+            keepAlive = HttpUtil.isKeepAlive(request) && !expectsContinue;
+            invocation = routes.authorizeRequest(request);
+            memory.checkRequestSize(HttpUtil.getContentLength(request, 0L));
+            keepAlive = HttpUtil.isKeepAlive(request);
+            if (expectsContinue) {
+                context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        }
+        if (message instanceof HttpContent content && invocation != null) {
+            int byteCount = content.content().readableBytes();
+            memory.checkRequestSize((long) body.getSize() + byteCount);
+            memory.reserveBytes(byteCount);
+            int position = body.reserve(byteCount);
+            content.content().readBytes(body.getArray(), position, byteCount);
+            if (content instanceof LastHttpContent) {
+                runRequest(context, invocation, body.toSlice());
+            }
+        }
+    }
+
+    private void runRequest(ChannelHandlerContext context, Routes.Invocation request, Slice content) {
+        responding = true;
+        invocation = null;
+        body = new ByteWriter(0);
+        Thread.startVirtualThread(() -> {
+            Reply reply = computeReply(request, content);
+            context.executor().execute(() -> sendReply(context, reply));
+        });
+    }
+
+    private Reply computeReply(Routes.Invocation request, Slice content) {
+        try {
+            Object result = memory.parseBody(content, request::start).get();
+            return result instanceof Reply reply ? reply : Reply.ofJson(200, result);
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            return HttpError.convertFailure(failure).createReply();
+        } finally {
+            memory.releaseBytes(content.length());
+        }
+    }
+
+    private void discardRequest() {
+        invocation = null;
+        memory.releaseBytes(body.getSize());
+        body = new ByteWriter(0);
+    }
+
+    private void sendReply(ChannelHandlerContext context, Reply reply) {
+        responding = true;
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(reply.status()),
+                Unpooled.wrappedBuffer(reply.content()));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.content().length)
+                .set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close")
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(
+                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                        "default-src 'self'; img-src data:; frame-ancestors 'none'")
+                .set("x-content-type-options", "nosniff");
+        if (reply.status() == 401) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        context.writeAndFlush(response)
+                .addListener(result -> context.executor().execute(() -> {
+                    if (keepAlive && result.isSuccess()) {
+                        responding = false;
+                        processInput(context);
+                    } else {
+                        context.close();
+                    }
+                }));
+    }
+}

@@ -1,0 +1,70 @@
+package io.postrider.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.transport.ClusterFile;
+import io.postrider.transport.Transport;
+import io.postrider.transport.TransportLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP interface of a node. It has its own loop, which starts with the first connection: most nodes never get one. */
+public final class HttpServer implements Transport.HttpService {
+    /** Longer than the longest {@code timeoutMs}. */
+    private static final int IDLE_SECONDS = 120;
+
+    private final ClusterFile cluster;
+    private final NodeInfo self;
+    private final NodeMonitor monitor;
+    private @Nullable Components components;
+
+    private record Components(TransportLoop loop, Routes routes, RequestMemory memory) {}
+
+    public HttpServer(ClusterFile cluster, NodeInfo self, NodeMonitor monitor) {
+        this.cluster = cluster.withRole(Role.OPERATOR);
+        this.self = self;
+        this.monitor = monitor;
+    }
+
+    @Override
+    public TransportLoop getLoop() {
+        return getComponents().loop();
+    }
+
+    @Override
+    public void initializeChannel(Channel channel) {
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
+                        new HttpServerCodec(new HttpDecoderConfig()
+                                .setMaxInitialLineLength(16 << 10)
+                                .setMaxChunkSize(64 << 10)),
+                        new HttpConnection(
+                                getComponents().routes(), getComponents().memory()));
+    }
+
+    private synchronized Components getComponents() {
+        if (components == null) {
+            TransportLoop loop = Transport.openClient(cluster, 1).getLoop(0);
+            List<NodeInfo> seeds = new ArrayList<>(cluster.listSeedNodes());
+            seeds.addFirst(self);
+            Gateway gateway = CompletableFuture.supplyAsync(
+                            () -> new Gateway(Router.createForClient(loop, loop, seeds), cluster.limits()),
+                            loop::execute)
+                    .join();
+            RequestMemory memory =
+                    new RequestMemory(cluster.limits(), Runtime.getRuntime().maxMemory());
+            components =
+                    new Components(loop, new Routes(cluster, gateway, monitor, memory.getMaxRequestBytes()), memory);
+        }
+        return components;
+    }
+}

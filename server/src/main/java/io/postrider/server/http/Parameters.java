@@ -1,0 +1,69 @@
+package io.postrider.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import java.util.List;
+import java.util.Map;
+
+/** The arguments of a request or of one item of a bulk request. Each is a member of the body or a query parameter. */
+record Parameters(Map<String, List<String>> query, JsonNode body) {
+    /** The largest integer that every JSON parser reads exactly. */
+    static final long MAX_INTEGER = (1L << 53) - 1;
+
+    private static final long DEFAULT_TIMEOUT_MS = 30_000;
+    private static final long MAX_TIMEOUT_MS = 60_000;
+
+    static PostriderException createInvalidArgument(String message) {
+        return new PostriderException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    boolean contains(String name) {
+        return body.hasNonNull(name) || query.containsKey(name);
+    }
+
+    String getText(String name) {
+        if (body.hasNonNull(name) && !body.get(name).isTextual()) {
+            throw createInvalidArgument(name + " must be a string");
+        }
+        return getScalar(name);
+    }
+
+    String getText(String name, String defaultValue) {
+        return contains(name) ? getText(name) : defaultValue;
+    }
+
+    long getInteger(String name, long minimum, long maximum) {
+        String text = getScalar(name);
+        try {
+            long value = Long.parseLong(text);
+            if (value >= minimum && value <= maximum) {
+                return value;
+            }
+        } catch (NumberFormatException _) {
+            // Reported like a value out of range.
+        }
+        throw createInvalidArgument(
+                "%s is '%.40s'; it must be an integer from %s to %s".formatted(name, text, minimum, maximum));
+    }
+
+    long getInteger(String name, long minimum, long maximum, long defaultValue) {
+        return contains(name) ? getInteger(name, minimum, maximum) : defaultValue;
+    }
+
+    CallOptions getCallOptions() {
+        return CallOptions.DEFAULT.withTimeoutMs(getInteger("timeoutMs", 1, MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS));
+    }
+
+    private String getScalar(String name) {
+        if (body.hasNonNull(name)) {
+            return body.get(name).asText();
+        }
+        List<String> values = query.get(name);
+        if (values == null) {
+            throw createInvalidArgument(name + " is required");
+        }
+        return values.getFirst();
+    }
+}

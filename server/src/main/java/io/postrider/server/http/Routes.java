@@ -1,0 +1,153 @@
+package io.postrider.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.server.http.Authenticator.Access;
+import io.postrider.transport.ClusterFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Maps each method and path to its endpoint and to the token that it needs. */
+final class Routes {
+    private static final int MAX_BULK_ITEMS = 10_000;
+
+    private final Map<String, Map<String, Route>> routesByPath = new HashMap<>();
+    private final Authenticator authenticator;
+
+    /** Reads its parameters and starts its calls. The supplier then waits for them, on a virtual thread. */
+    private interface Endpoint {
+        Supplier<?> start(Parameters parameters);
+    }
+
+    /** An authorized request that still lacks its body. The result is a {@link Reply} or a value to send as JSON. */
+    interface Invocation {
+        Supplier<?> start(JsonNode body);
+    }
+
+    private record Route(Access access, Endpoint endpoint) {}
+
+    Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, int maxRequestBytes) {
+        authenticator = new Authenticator(cluster);
+        SendingEndpoints sending = new SendingEndpoints(gateway, maxRequestBytes);
+        addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
+        addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
+        addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
+
+        SubscriptionEndpoints reading = new SubscriptionEndpoints(gateway);
+        addRoute("POST", "/v1/subscriptions", Access.DEVICE, parameters -> reading.openSubscription(parameters)::join);
+        addRoute(
+                "DELETE",
+                "/v1/subscriptions",
+                Access.DEVICE,
+                parameters -> reading.deleteSubscription(parameters)::join);
+        addRoute("GET", "/v1/subscriptions/messages", Access.DEVICE, reading::pollMessages);
+        addRoute(
+                "POST",
+                "/v1/subscriptions/acknowledgements",
+                Access.DEVICE,
+                parameters -> reading.acknowledgeOffset(parameters)::join);
+
+        QueryEndpoints queries = new QueryEndpoints(gateway);
+        StatusEndpoint status = new StatusEndpoint(gateway);
+        addRoute("GET", "/v1/briefcase", Access.OPERATOR, queries::getBriefcase);
+        addRoute("GET", "/v1/mailbox", Access.MONITOR, queries::describeMailbox);
+        addRoute("GET", "/v1/mailboxes", Access.MONITOR, queries::listNames);
+        addRoute("GET", "/v1/status", Access.MONITOR, _ -> status::getOverview);
+        addRoute("GET", "/v1/monitor-token", Access.OPERATOR, _ -> () -> Map.of("token", cluster.deriveMonitorToken()));
+        addRoute(
+                "GET",
+                "/metrics",
+                Access.MONITOR,
+                _ -> () -> new Reply(200, "text/plain; version=0.0.4; charset=utf-8", monitor.formatMetrics()));
+        addRoute("GET", "/healthz", Access.PUBLIC, _ -> () -> createHealthReply(monitor.isServing()));
+
+        addResource("/", "index.html", "text/html");
+        addResource("/dashboard.js", "dashboard.js", "text/javascript");
+        addResource("/dashboard.css", "dashboard.css", "text/css");
+        addResource("/openapi.yaml", "openapi.yaml", "application/yaml");
+    }
+
+    Invocation authorizeRequest(HttpRequest request) {
+        QueryStringDecoder uri =
+                QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
+        Map<String, Route> routesByMethod = routesByPath.get(uri.rawPath());
+        if (routesByMethod == null) {
+            throw new HttpError(404, ErrorCode.INVALID_ARGUMENT.name(), "unknown path " + uri.rawPath());
+        }
+        Route route = routesByMethod.get(
+                request.method().equals(HttpMethod.HEAD)
+                        ? "GET"
+                        : request.method().name());
+        if (route == null) {
+            throw new HttpError(
+                    405, ErrorCode.INVALID_ARGUMENT.name(), uri.rawPath() + " takes " + routesByMethod.keySet());
+        }
+        authenticator.requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        try {
+            Map<String, List<String>> query = uri.parameters();
+            return body -> route.endpoint().start(new Parameters(query, body));
+        } catch (IllegalArgumentException exception) {
+            throw Parameters.createInvalidArgument("invalid query: " + exception.getMessage());
+        }
+    }
+
+    private void addRoute(String method, String path, Access access, Endpoint endpoint) {
+        routesByPath.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, new Route(access, endpoint));
+    }
+
+    private void addResource(String path, String name, String contentType) {
+        try (InputStream input = Objects.requireNonNull(Routes.class.getResourceAsStream("/web/" + name))) {
+            Reply reply = new Reply(200, contentType + "; charset=utf-8", input.readAllBytes());
+            addRoute("GET", path, Access.PUBLIC, _ -> () -> reply);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static Reply createHealthReply(boolean serving) {
+        return Reply.ofJson(serving ? 200 : 503, Map.of("serving", serving));
+    }
+
+    /** For an array body, runs all items concurrently and answers with a result or an error for each. */
+    private static Endpoint allowBulk(Function<Parameters, CompletableFuture<?>> single) {
+        return parameters -> {
+            if (!parameters.body().isArray()) {
+                return single.apply(parameters)::join;
+            }
+            if (parameters.body().size() > MAX_BULK_ITEMS) {
+                throw new PostriderException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the request has " + parameters.body().size() + " items; the limit is " + MAX_BULK_ITEMS);
+            }
+            List<CompletableFuture<?>> results = new ArrayList<>();
+            for (JsonNode item : parameters.body()) {
+                try {
+                    results.add(single.apply(new Parameters(parameters.query(), item)));
+                } catch (PostriderException exception) {
+                    results.add(CompletableFuture.failedFuture(exception));
+                }
+            }
+            return () -> results.stream()
+                    .map(result -> result.handle((value, failure) -> failure == null
+                                    ? value
+                                    : HttpError.convertFailure(failure).createBody())
+                            .join())
+                    .toList();
+        };
+    }
+}

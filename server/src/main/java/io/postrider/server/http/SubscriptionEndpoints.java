@@ -1,0 +1,125 @@
+package io.postrider.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.postrider.protocol.client.Call;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.value.JsonValues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Reads mailboxes through durable cursors. The caller keeps the read position, so any node can serve each request. */
+final class SubscriptionEndpoints {
+    private static final int PAGE_BYTES = 512 << 10;
+
+    private static final long MIN_WAIT_MS = 20;
+
+    private final Gateway gateway;
+
+    record Opened(String mailboxId, long nextOffset) {}
+
+    record Page(List<JsonMessage> messages, long nextOffset) {}
+
+    record JsonMessage(long offset, String sender, long sequence, long acceptedAtMs, JsonNode body) {}
+
+    private record Key(String mailbox, long mailboxId, String name) {}
+
+    SubscriptionEndpoints(Gateway gateway) {
+        this.gateway = gateway;
+    }
+
+    CompletableFuture<Object> openSubscription(Parameters parameters) {
+        return runOperation(parameters, name -> new Operation.OpenSubscription(name, false));
+    }
+
+    CompletableFuture<Object> acknowledgeOffset(Parameters parameters) {
+        long offset = parameters.getInteger("offset", 0, Parameters.MAX_INTEGER);
+        return runOperation(parameters, name -> new Operation.Acknowledge(name, offset));
+    }
+
+    CompletableFuture<Object> deleteSubscription(Parameters parameters) {
+        return runOperation(parameters, Operation.DeleteSubscription::new);
+    }
+
+    Supplier<Page> pollMessages(Parameters parameters) {
+        Key key = readKey(parameters);
+        CallOptions options = parameters.getCallOptions();
+        long fromOffset = parameters.getInteger("fromOffset", 0, Parameters.MAX_INTEGER, 0);
+        long waitMs = parameters.getInteger("waitMs", 0, options.timeoutMs() - 1, 0);
+        CompletableFuture<OperationResult.Messages> page =
+                gateway.runCall("poll", options, call -> startPoll(call, key, fromOffset, waitMs));
+        return () -> convertPage(page.join());
+    }
+
+    private void startPoll(Call<OperationResult.Messages> call, Key key, long fromOffset, long waitMs) {
+        List<Cancellable> steps = new ArrayList<>();
+        Consumer<Operation> execute = operation -> steps.add(gateway.getRouter()
+                .execute(key.mailbox(), key.mailboxId(), RequestId.NONE, operation, (_, result) -> {
+                    switch (result) {
+                        case OperationResult.Messages messages -> call.complete(messages);
+                        case Failure failure -> call.finish(failure);
+                        default -> call.complete(new OperationResult.Messages(fromOffset, Slice.EMPTY));
+                    }
+                }));
+        execute.accept(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES));
+        // An empty page needs an answer from the mailbox, so that an unreachable mailbox does not look idle.
+        steps.add(gateway.getRouter()
+                .getLoop()
+                .schedule(
+                        Math.max(waitMs, MIN_WAIT_MS),
+                        TimeUnit.MILLISECONDS,
+                        () -> execute.accept(new Operation.Locate())));
+        call.setStep(() -> steps.forEach(Cancellable::cancel));
+    }
+
+    private CompletableFuture<Object> runOperation(Parameters parameters, Function<String, Operation> factory) {
+        Key key = readKey(parameters);
+        Operation operation = factory.apply(key.name());
+        return gateway.runCall(
+                operation.getClass().getSimpleName(),
+                parameters.getCallOptions(),
+                call -> gateway.executeOperation(
+                        call,
+                        key.mailbox(),
+                        key.mailboxId(),
+                        operation,
+                        (mailboxId, result) -> call.complete(
+                                result instanceof OperationResult.Messages cursor
+                                        ? new Opened(Long.toString(mailboxId), cursor.nextOffset())
+                                        : Map.of())));
+    }
+
+    private Key readKey(Parameters parameters) {
+        return new Key(
+                gateway.getName(parameters, "mailbox"),
+                parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0),
+                gateway.getName(parameters, "name"));
+    }
+
+    private static Page convertPage(OperationResult.Messages page) {
+        List<JsonMessage> messages = new ArrayList<>();
+        for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {
+            Message message = Message.readRecord(reader.readLong(), reader);
+            messages.add(new JsonMessage(
+                    message.offset(),
+                    message.sender(),
+                    message.sequence(),
+                    message.acceptedAtMs(),
+                    JsonValues.toJson(message.body().bytes())));
+        }
+        return new Page(messages, page.nextOffset());
+    }
+}

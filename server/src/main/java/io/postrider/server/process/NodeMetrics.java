@@ -1,0 +1,139 @@
+package io.postrider.server.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.transport.Transport;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** One scrape of a node. The only label is the shard, so the number of series does not grow with mailboxes. */
+final class NodeMetrics {
+    private final List<MetricSnapshot> metrics = new ArrayList<>();
+    private final NodeReport report;
+
+    NodeMetrics(NodeReport report, Transport.Statistics network, NodePageAllocator pages) {
+        this.report = report;
+        addShardMetrics();
+        addGauge("replicas", "Shard replicas on this node.", report.replicas().size());
+        addGauge("leaders", "Shards that this node leads.", countReplicas(NodeReport.ReplicaReport::isLeader));
+        addGauge(
+                "recovering_replicas",
+                "Replicas that may not vote yet.",
+                countReplicas(NodeReport.ReplicaReport::isRecovering));
+        addGauge(
+                "under_replicated_shards",
+                "Led shards with fewer than three responding voters.",
+                countReplicas(replica -> replica.isLeader()
+                        && replica.voterIds().stream()
+                                        .filter(id -> !replica.silentIds().contains(id))
+                                        .count()
+                                < 3));
+        addGauge("page_memory_bytes", "Message pages in memory.", pages.getUsedMemoryBytes());
+        addGauge("page_file_bytes", "Message pages in scratch files.", pages.getUsedFileBytes());
+        addCounter("network_sent_bytes", "Bytes sent in the wire format.", network.sentBytes());
+        addCounter("network_received_bytes", "Bytes received in the wire format.", network.receivedBytes());
+        addCounter("dropped_frames", "Frames dropped at a full or closed send queue.", network.droppedFrames());
+        addCounter("rejected_connections", "Handshakes that this node refused.", network.rejectedConnections());
+        addGauge("connections", "Open connections in the wire format.", network.openConnections());
+        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        addGauge("heap_used_bytes", "Heap in use, including garbage.", heap.getUsed());
+        addGauge("heap_max_bytes", "Maximum heap size.", heap.getMax());
+        addGauge(
+                "threads",
+                "Live platform threads.",
+                ManagementFactory.getThreadMXBean().getThreadCount());
+        addCounter(
+                "gc_seconds",
+                "Time in garbage collections.",
+                ManagementFactory.getGarbageCollectorMXBeans().stream()
+                                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                                .sum()
+                        / 1e3);
+        addCounter(
+                "cpu_seconds",
+                "CPU time of the process.",
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9);
+    }
+
+    byte[] formatText() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+
+    private void addShardMetrics() {
+        addGauge("mailboxes", "Mailboxes that this node owns.", sumShards(ShardReport::mailboxCount));
+        addGauge("backlog_bytes", "Retained messages of owned mailboxes.", sumShards(ShardReport::backlogBytes));
+        addGauge("suspended_groups", "Suspended handler groups.", sumShards(ShardReport::suspendedGroupCount));
+        addGauge("dead_letters", "Retained dead letters.", sumShards(ShardReport::deadLetterCount));
+        addGauge("moves_in_progress", "Mailboxes that are leaving a shard.", sumShards(ShardReport::moveCount));
+        addShardCounter("accepted_messages", "Messages accepted.", ShardReport.Totals::acceptedMessages);
+        addShardCounter("accepted_bytes", "Size of the messages accepted.", ShardReport.Totals::acceptedBytes);
+        addShardCounter("handler_runs", "Handler runs.", ShardReport.Totals::handlerRuns);
+        addShardCounter("handler_failures", "Handler runs that were rolled back.", ShardReport.Totals::handlerFailures);
+        addShardCounter("commits", "Commit records.", ShardReport.Totals::commits);
+        addShardCounter("completed_moves", "Completed moves.", ShardReport.Totals::completedMoves);
+    }
+
+    private long sumShards(ToLongFunction<ShardReport> value) {
+        return report.shards().stream().mapToLong(value).sum();
+    }
+
+    private long countReplicas(Predicate<NodeReport.ReplicaReport> predicate) {
+        return report.replicas().stream().filter(predicate).count();
+    }
+
+    private void addGauge(String name, String help, Number value) {
+        metrics.add(GaugeSnapshot.builder()
+                .name("postrider_" + name)
+                .help(help)
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
+                .build());
+    }
+
+    private void addCounter(String name, String help, Number value) {
+        addCounter(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void addCounter(String name, String help, Map<Labels, Number> values) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name("postrider_" + name).help(help);
+        values.forEach((labels, value) -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build()));
+        metrics.add(counter.build());
+    }
+
+    /** A sum over the led shards would fall when one changes its leader, which Prometheus would take for a reset. */
+    private void addShardCounter(String name, String help, ToLongFunction<ShardReport.Totals> value) {
+        Map<Labels, Number> values = new HashMap<>();
+        for (ShardReport shard : report.shards()) {
+            values.put(Labels.of("shard", Integer.toString(shard.shardId())), value.applyAsLong(shard.totals()));
+        }
+        addCounter(name, help, values);
+    }
+}

@@ -1,0 +1,279 @@
+openapi: 3.1.0
+info:
+  title: Postrider HTTP API
+  version: 0.1.0
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: >-
+    Every node serves every request. A scalar member of a request body may be given as a query parameter instead.
+    The operator token is accepted wherever another token is listed.
+servers:
+  - url: /
+security:
+  - device: []
+paths:
+  /v1/senders:
+    post:
+      operationId: openSender
+      summary: Allocate one generation for all channels of a sender instance
+      parameters: [$ref: "#/components/parameters/timeoutMs"]
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, required: [sender], properties: { sender: { type: string } } }
+      responses:
+        "200":
+          description: The generation, and this node's limit on request bodies.
+          content:
+            application/json:
+              schema:
+                { type: object, properties: { generation: { type: integer }, maxRequestBytes: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels:
+    post:
+      operationId: openChannel
+      summary: Open a channel, fencing lower generations of the sender at that mailbox
+      parameters: [$ref: "#/components/parameters/timeoutMs"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/OpenChannel"
+                - { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/OpenChannel" } }
+      responses:
+        "200":
+          description: The channel or, for an array, a channel or an error for each item.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Channel"
+                  - type: array
+                    items: { oneOf: [$ref: "#/components/schemas/Channel", $ref: "#/components/schemas/Error"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/messages:
+    post:
+      operationId: sendMessages
+      summary: Save consecutive messages; sequences that are already saved are acknowledged again
+      parameters: [$ref: "#/components/parameters/timeoutMs"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Send"
+                - { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Send" } }
+      responses:
+        "200":
+          description: All bodies are saved or, for an array, each item has its own result or error.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Saved"
+                  - type: array
+                    items: { oneOf: [$ref: "#/components/schemas/Saved", $ref: "#/components/schemas/Error"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/subscriptions:
+    parameters: &subscription
+      - $ref: "#/components/parameters/mailbox"
+      - { name: name, in: query, required: true, schema: { type: string } }
+      - name: mailboxId
+        in: query
+        description: Makes the request fail if the mailbox was deleted and created again.
+        schema: { type: string }
+      - $ref: "#/components/parameters/timeoutMs"
+    post:
+      operationId: openSubscription
+      summary: Create a subscription unless it exists
+      responses:
+        "200":
+          description: The durable cursor.
+          content:
+            application/json:
+              schema: { type: object, properties: { mailboxId: { type: string }, nextOffset: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteSubscription
+      summary: Delete a subscription and release its messages
+      responses: &empty
+        "200": { description: An empty object. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/subscriptions/messages:
+    parameters: *subscription
+    get:
+      operationId: pollMessages
+      summary: Read from fromOffset or from the durable cursor, whichever is higher
+      parameters:
+        - { name: fromOffset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+        - name: waitMs
+          in: query
+          description: How long to wait for the first message. It must be below timeoutMs.
+          schema: { type: integer, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: A page, possibly empty, and the fromOffset of the next one.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nextOffset: { type: integer }
+                  messages:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        offset: { type: integer }
+                        sender: { type: string }
+                        sequence: { type: integer }
+                        acceptedAtMs: { type: integer }
+                        body: { $ref: "#/components/schemas/Value" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/subscriptions/acknowledgements:
+    parameters: *subscription
+    post:
+      operationId: acknowledgeOffset
+      summary: Move the durable cursor past offset
+      parameters:
+        - { name: offset, in: query, required: true, schema: { type: integer, minimum: 0 } }
+      responses: *empty
+  /v1/briefcase:
+    get:
+      operationId: getBriefcase
+      summary: Read a committed briefcase
+      security: [operator: []]
+      parameters:
+        - $ref: "#/components/parameters/mailbox"
+        - { name: group, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200":
+          description: The briefcase.
+          content:
+            application/json:
+              schema: { type: object, properties: { briefcase: { $ref: "#/components/schemas/Value" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/mailbox:
+    get:
+      operationId: describeMailbox
+      summary: Describe one mailbox
+      security: [monitor: []]
+      parameters: [$ref: "#/components/parameters/mailbox", $ref: "#/components/parameters/timeoutMs"]
+      responses:
+        "200":
+          description: >-
+            An object with name, node, machine, site, epoch, replicaMachines, backlog, backlogBytes, groups,
+            subscriptions, outboxCount, deadLetterCount, channelCount, movePhase and traffic.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/mailboxes:
+    get:
+      operationId: listNames
+      summary: List mailbox names
+      security: [monitor: []]
+      parameters:
+        - { name: glob, in: query, schema: { type: string, default: "*" } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 100 } }
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200":
+          description: The first matches.
+          content:
+            application/json:
+              schema: { type: object, properties: { names: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Summarize the cluster
+      security: [monitor: []]
+      responses:
+        "200":
+          description: >-
+            An object with healthy, reasons, backlogBytes, suspendedGroupCount, deadLetterCount, moveCount, sites,
+            hottest (10 at most), moves and problems (100 each at most).
+        default: { $ref: "#/components/responses/Error" }
+  /v1/monitor-token:
+    get:
+      operationId: getMonitorToken
+      summary: Get the read-only token for metrics and the dashboard
+      security: [operator: []]
+      responses:
+        "200": { description: An object with token. }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Scrape this node
+      security: [monitor: []]
+      responses:
+        "200": { description: The Prometheus text format. }
+        default: { $ref: "#/components/responses/Error" }
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Tell whether this node serves
+      security: []
+      responses:
+        "200": { description: The node has joined and its own shards have leaders. }
+        "503": { description: The node does not serve. }
+components:
+  securitySchemes:
+    device: { type: http, scheme: bearer, description: The token in device.json. }
+    operator: { type: http, scheme: bearer, description: The token in operator.json. }
+    monitor: { type: http, scheme: bearer, description: The token from /v1/monitor-token. }
+  parameters:
+    mailbox: { name: mailbox, in: query, required: true, schema: { type: string } }
+    timeoutMs: { name: timeoutMs, in: query, schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 } }
+  responses:
+    Error:
+      description: A refusal. The statuses 429 and 503 are retryable.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+  schemas:
+    Value:
+      description: >-
+        Any JSON value. An object whose only key is $number, $bigint, $bytes, $date, $set, $map or $object stands for a
+        type that JSON lacks.
+    OpenChannel:
+      type: object
+      required: [sender, mailbox]
+      properties:
+        sender: { type: string }
+        mailbox: { type: string }
+        site: { type: string, description: The sender's site in traffic statistics. }
+        generation: { type: integer, description: Without it a new generation is allocated. }
+    Channel:
+      type: object
+      required: [channel, lastSequence, generation]
+      properties:
+        channel: { type: string, description: A handle that is valid on every node and across restarts. }
+        lastSequence: { type: integer }
+        generation: { type: integer }
+    Send:
+      type: object
+      required: [channel, firstSequence, bodies]
+      properties:
+        channel: { type: string }
+        firstSequence: { type: integer, minimum: 1 }
+        bodies: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Value" } }
+    Saved:
+      type: object
+      required: [lastSequence]
+      properties:
+        lastSequence: { type: integer, description: The sequence of the last body of this request. }
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message, retryable, outcome]
+          properties:
+            code: { type: string }
+            message: { type: string }
+            retryable: { type: boolean }
+            outcome: { type: string, enum: [notApplied, unknown] }
+            lastSequence: { type: integer, description: Only with the code SEQUENCE_GAP. }
