@@ -1,0 +1,9 @@
+"""A Postrider client for devices and test benches."""
+
+from .client import Client, connect
+from .errors import PostriderError
+from .sender import Sender
+from .subscription import Message, Subscription
+from .values import JsMap, JsSet
+
+__all__ = ["Client", "JsMap", "JsSet", "Message", "PostriderError", "Sender", "Subscription", "connect"]

@@ -1,0 +1,87 @@
+"""The buffers of a sender. The sender's lock guards all of them."""
+
+import threading
+import time
+from collections import deque
+from typing import Any
+
+from .errors import PostriderError
+
+BATCH_BYTES = 1 << 20
+_ITEM_OVERHEAD_BYTES = 256
+
+
+class Channel:
+    """The unacknowledged messages for one mailbox, as JSON. The first has the sequence after `last_sequence`."""
+
+    def __init__(self, mailbox: str) -> None:
+        self.mailbox = mailbox
+        self.handle: str | None = None
+        self.last_sequence = 0
+        self.bodies: list[str] = []
+        self.buffered_bytes = 0
+        self.acknowledged_count = 0
+        self.progress_time = 0.0
+        self.failure_count = 0
+        self.is_scheduled = False
+        self.error: PostriderError | None = None
+        self.max_run_length = BATCH_BYTES
+        self._in_doubt_sequence = 0
+
+    def has_failed(self) -> bool:
+        return self.error is not None and not self.error.retryable
+
+    def apply_result(self, sent_bodies: list[str], result: dict[str, Any] | PostriderError) -> None:
+        """Records the result of sending `sent_bodies`, or of opening the channel if there are none."""
+        if isinstance(result, PostriderError):
+            self._apply_error(len(sent_bodies), result)
+            return
+        self.handle = self.handle or result["channel"]
+        self.last_sequence = result["lastSequence"]
+        del self.bodies[: len(sent_bodies)]
+        self.buffered_bytes -= sum(map(len, sent_bodies))
+        self.acknowledged_count += len(sent_bodies)
+        self.progress_time = time.monotonic()
+        self.failure_count = 0
+        self.error = None
+
+    def _apply_error(self, sent_count: int, error: PostriderError) -> None:
+        if error.outcome == "unknown":
+            self._in_doubt_sequence = max(self._in_doubt_sequence, self.last_sequence + sent_count)
+        if sent_count > 1 and error.code in ("LIMIT_EXCEEDED", "INVALID_ARGUMENT"):
+            # One invalid body fails the whole run. Bisection saves the messages before it.
+            self.max_run_length = sent_count // 2
+            return
+        outcome = "unknown" if self._in_doubt_sequence > self.last_sequence else "notApplied"
+        self.error = PostriderError(
+            error.code, f"sending to {self.mailbox!r}: {error.message}", error.retryable, outcome
+        )
+        self.failure_count += 1
+
+
+Runs = dict[Channel, list[str]]
+
+
+class SendQueue:
+    """The channels that wait for one sending thread, in round-robin order."""
+
+    def __init__(self, ready: threading.Condition) -> None:
+        self.ready = ready
+        self.channels: deque[Channel] = deque()
+
+    def take_runs(self) -> Runs:
+        """Removes the channels of one request. It exceeds BATCH_BYTES by one message at most."""
+        runs: Runs = {}
+        remaining_bytes = BATCH_BYTES
+        while self.channels and remaining_bytes > 0:
+            channel = self.channels.popleft()
+            if channel.buffered_bytes <= remaining_bytes:
+                body_count = len(channel.bodies)
+                remaining_bytes -= channel.buffered_bytes + _ITEM_OVERHEAD_BYTES
+            else:
+                body_count = 0
+                while remaining_bytes > 0:
+                    remaining_bytes -= len(channel.bodies[body_count])
+                    body_count += 1
+            runs[channel] = channel.bodies[: min(body_count, channel.max_run_length)]
+        return runs

@@ -1,0 +1,23 @@
+"""The error type of this package."""
+
+from typing import Any
+
+
+class PostriderError(Exception):
+    """A failed call. `outcome` is "notApplied" or "unknown"."""
+
+    def __init__(self, code: str, message: str, retryable: bool = False, outcome: str = "notApplied") -> None:
+        super().__init__(code, message, retryable, outcome)
+        self.code = code
+        self.message = message
+        self.retryable = retryable
+        self.outcome = outcome
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+def parse_error(result: dict[str, Any]) -> PostriderError | None:
+    """Returns the error in a response, or in one item of a bulk response."""
+    error = result.get("error")
+    return PostriderError(error["code"], error["message"], error["retryable"], error["outcome"]) if error else None

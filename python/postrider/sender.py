@@ -1,0 +1,169 @@
+"""A named sender that batches, retries and keeps each message until it is acknowledged."""
+
+import json
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+from .channel import BATCH_BYTES, Channel, Runs, SendQueue
+from .connection import ConnectionPool, compute_retry_delay
+from .errors import PostriderError, parse_error
+from .values import encode_value
+
+_MAX_BUFFER_BYTES = 4 << 20
+
+
+class Sender:
+    """Sends in order and exactly once to any number of mailboxes. Thread-safe.
+
+    One thread sends for the channels whose last request succeeded, and another for the rest. A full or unreachable
+    mailbox therefore delays the others for one request at most.
+    """
+
+    def __init__(self, pool: ConnectionPool, name: str, site: str) -> None:
+        result = pool.call_with_retry("POST", "/v1/senders", {"sender": name})
+        self._pool = pool
+        self._identity = {"sender": name, "site": site, "generation": result["generation"]}
+        self._max_body_bytes: int = result["maxRequestBytes"] - 4 * BATCH_BYTES
+        self._lock = threading.RLock()
+        self._progress = threading.Condition(self._lock)
+        self._channels: dict[str, Channel] = {}
+        self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
+        self._is_closed = False
+        for queue in self._queues:
+            threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
+
+    def send(self, mailbox: str, body: Any) -> None:
+        """Buffers a copy of `body`. Blocks only while the buffer of `mailbox` is full."""
+        self._buffer_body(mailbox, body, block=True)
+
+    def try_send(self, mailbox: str, body: Any) -> bool:
+        """Like `send`, but returns False instead of blocking."""
+        return self._buffer_body(mailbox, body, block=False)
+
+    def flush(self) -> None:
+        """Waits until all earlier messages are saved. Raises the first error after waiting for every mailbox."""
+        errors: list[PostriderError] = []
+        with self._lock:
+            counts = {channel: channel.acknowledged_count + len(channel.bodies) for channel in self._channels.values()}
+            start_time = time.monotonic()
+            for channel, count in counts.items():
+                try:
+                    self._wait_until(channel, lambda: channel.acknowledged_count >= count, start_time)
+                except PostriderError as error:
+                    errors.append(error)
+        if errors:
+            raise errors[0]
+
+    def get_last_sequence(self, mailbox: str) -> int:
+        """Returns the last sequence that `mailbox` has confirmed for this sender name, over all its instances."""
+        with self._lock:
+            channel = self._get_channel(mailbox)
+            self._wait_until(channel, lambda: channel.handle is not None, time.monotonic())
+            return channel.last_sequence
+
+    def close(self) -> None:
+        """Flushes and stops the threads."""
+        try:
+            self.flush()
+        finally:
+            with self._lock:
+                self._is_closed = True
+                for queue in self._queues:
+                    queue.ready.notify()
+
+    def __enter__(self) -> "Sender":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _buffer_body(self, mailbox: str, body: Any, block: bool) -> bool:
+        text = encode_value(body)
+        if len(text) > self._max_body_bytes:
+            message = f"body has {len(text)} bytes of JSON; the limit is {self._max_body_bytes}"
+            raise PostriderError("LIMIT_EXCEEDED", message)
+        with self._lock:
+            channel = self._get_channel(mailbox)
+            if channel.buffered_bytes >= _MAX_BUFFER_BYTES:
+                if not block:
+                    return False
+                self._wait_until(channel, lambda: channel.buffered_bytes < _MAX_BUFFER_BYTES, time.monotonic())
+            channel.bodies.append(text)
+            channel.buffered_bytes += len(text)
+            if not channel.is_scheduled:
+                self._schedule_channel(channel)
+        return True
+
+    def _get_channel(self, mailbox: str) -> Channel:
+        if self._is_closed:
+            raise PostriderError("INVALID_ARGUMENT", "the sender is closed")
+        channel = self._channels.get(mailbox)
+        if channel is None or (not channel.bodies and channel.has_failed()):
+            channel = self._channels[mailbox] = Channel(mailbox)
+            self._schedule_channel(channel)
+        elif channel.error and channel.has_failed():
+            raise channel.error
+        return channel
+
+    def _schedule_channel(self, channel: Channel) -> None:
+        channel.is_scheduled = True
+        queue = self._queues[1 if channel.failure_count else 0]
+        queue.channels.append(channel)
+        queue.ready.notify()
+
+    def _wait_until(self, channel: Channel, predicate: Callable[[], bool], start_time: float) -> None:
+        while not predicate():
+            if channel.error and channel.has_failed():
+                raise channel.error
+            timeout_seconds = self._pool.timeout_seconds
+            remaining_seconds = max(start_time, channel.progress_time) + timeout_seconds - time.monotonic()
+            if remaining_seconds <= 0:
+                message = (
+                    f"no progress for mailbox {channel.mailbox!r} in {timeout_seconds} s; last error: {channel.error}"
+                )
+                raise PostriderError("TIMEOUT", message, retryable=True, outcome="unknown")
+            self._progress.wait(remaining_seconds)
+
+    def _run_queue(self, queue: SendQueue) -> None:
+        while True:
+            with self._lock:
+                queue.ready.wait_for(lambda: queue.channels or self._is_closed)
+                if self._is_closed:
+                    return
+                runs = queue.take_runs()
+            unopened: Runs = {channel: [] for channel in runs if channel.handle is None}
+            self._post_items("/v1/channels", unopened, self._format_open_item)
+            opened = {channel: bodies for channel, bodies in runs.items() if channel.handle and bodies}
+            self._post_items("/v1/messages", opened, _format_send_item)
+            failure_count = min(channel.failure_count for channel in runs)
+            if failure_count and queue is self._queues[1]:
+                time.sleep(compute_retry_delay(failure_count))
+            with self._lock:
+                for channel in runs:
+                    channel.is_scheduled = False
+                    if (channel.bodies or channel.handle is None) and not channel.has_failed():
+                        self._schedule_channel(channel)
+
+    def _format_open_item(self, channel: Channel, _: list[str]) -> str:
+        return json.dumps(self._identity | {"mailbox": channel.mailbox})
+
+    def _post_items(self, path: str, runs: Runs, format_item: Callable[[Channel, list[str]], str]) -> None:
+        if not runs:
+            return
+        body = f"[{','.join(format_item(channel, bodies) for channel, bodies in runs.items())}]"
+        try:
+            results = [parse_error(result) or result for result in self._pool.call_once("POST", path, {}, body)]
+            if any(isinstance(result, PostriderError) and result.code == "TIMEOUT" for result in results):
+                self._pool.switch_node()  # This node may be partitioned from the mailbox.
+        except PostriderError as error:
+            results = [error] * len(runs)
+        with self._lock:
+            for (channel, bodies), result in zip(runs.items(), results):
+                channel.apply_result(bodies, result)
+            self._progress.notify_all()
+
+
+def _format_send_item(channel: Channel, bodies: list[str]) -> str:
+    return f'{{"channel":"{channel.handle}","firstSequence":{channel.last_sequence + 1},"bodies":[{",".join(bodies)}]}}'

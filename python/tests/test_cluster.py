@@ -1,0 +1,89 @@
+"""Tests against a real cluster. PythonClientTest starts it, creates the mailboxes and injects the faults."""
+
+import select
+import sys
+import time
+import unittest
+
+import postrider
+from test_values import SAMPLE_VALUES
+
+
+def read_messages(subscription: postrider.Subscription, message_count: int) -> list[postrider.Message]:
+    messages: list[postrider.Message] = []
+    while len(messages) < message_count:
+        batch = subscription.poll(timeout_seconds=60)
+        if not batch:
+            raise AssertionError(f"received {len(messages)} of {message_count} messages")
+        messages += batch
+    return messages
+
+
+class ClientTestCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = postrider.connect()
+        self.addCleanup(self.client.close)
+
+
+class ClusterTest(ClientTestCase):
+    def test_values_reach_a_subscription_unchanged(self) -> None:
+        expected = [*SAMPLE_VALUES, bytes(3 << 20)]
+        with self.client.open_sender("values") as sender:
+            for value in expected:
+                sender.send("python/values", value)
+        subscription = self.client.open_subscription("python/values", "reader")
+        messages = read_messages(subscription, len(expected))
+        self.assertEqual([message.body for message in messages], expected)
+        self.assertEqual(subscription.poll(timeout_seconds=0), [])
+
+        subscription.acknowledge(messages[1].offset)
+        self.assertEqual(self.client.open_subscription("python/values", "reader").poll(0)[0], messages[2])
+        subscription.delete()
+
+    def test_new_instance_resumes_and_fences_the_old_one(self) -> None:
+        old_sender = self.client.open_sender("rig")
+        old_sender.send("python/reboot", "before")
+        old_sender.flush()
+        with self.client.open_sender("rig") as new_sender:
+            self.assertEqual(new_sender.get_last_sequence("python/reboot"), 1)
+            old_sender.send("python/reboot", "late")
+            self.assertRaisesRegex(postrider.PostriderError, "SENDER_FENCED", old_sender.close)
+            new_sender.send("python/reboot", "after")
+        messages = read_messages(self.client.open_subscription("python/reboot", "reader"), 2)
+        self.assertEqual([(message.sequence, message.body) for message in messages], [(1, "before"), (2, "after")])
+
+    def test_failed_mailbox_does_not_affect_the_others(self) -> None:
+        sender = self.client.open_sender("mixed")
+        sender.send("python/missing", 1)
+        sender.send("python/mixed", 1)
+        self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND", sender.flush)
+        self.assertEqual(sender.get_last_sequence("python/mixed"), 1)
+
+    def test_messages_before_an_oversized_one_are_saved(self) -> None:
+        sender = self.client.open_sender("oversized")
+        for body in [1, 2, "x" * (4 << 20), 4]:
+            sender.send("python/mixed", body)
+        self.assertRaisesRegex(postrider.PostriderError, "LIMIT_EXCEEDED.*maxMessageBytes", sender.close)
+        with self.client.open_sender("oversized") as sender:
+            self.assertEqual(sender.get_last_sequence("python/mixed"), 2)
+
+
+class FaultTest(ClientTestCase):
+    def test_order_holds_until_standard_input_closes(self) -> None:
+        mailboxes = ["python/fault/0", "python/fault/1", "python/fault/2"]
+        subscriptions = [self.client.open_subscription(mailbox, "reader") for mailbox in mailboxes]
+        sent_count = 0
+        with self.client.open_sender("stream") as sender:
+            while not select.select([sys.stdin], [], [], 0)[0]:
+                expected = range(sent_count + 1, sent_count + 501)
+                for sequence in expected:
+                    for mailbox in mailboxes:
+                        sender.send(mailbox, sequence)
+                    time.sleep(0.0001)
+                for subscription in subscriptions:
+                    messages = read_messages(subscription, len(expected))
+                    self.assertEqual([(item.sequence, item.body) for item in messages], list(zip(expected, expected)))
+                    subscription.acknowledge(messages[-1].offset)
+                sent_count = expected[-1]
+                print(self.client.get_node_url(), flush=True)
+        self.assertEqual([subscription.poll(0) for subscription in subscriptions], [[], [], []])
