@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# Starts a cluster from the unpacked archive, and uses it from a Maven project that has only the client artifact.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+# shellcheck source=bin/find-jdk.sh
+source bin/find-jdk.sh
+
+archive=$(packaging/build-archive.sh)
+work_directory=$(mktemp -d)
+postrider=$work_directory/bin/postrider
+trap '"$postrider" cluster stop --data-dir "$work_directory/cluster" || true; rm -rf "$work_directory"' EXIT
+tar -C "$work_directory" --strip-components 1 -xzf "$archive"
+
+# A private repository keeps the unreleased artifacts out of the user's own.
+run_maven() { mvn -B -q "-Dmaven.repo.local=$PWD/target/client-repository" "$@"; }
+run_maven -Dquick -Dmaven.test.skip -Dmaven.main.skip -pl client -am install
+cp -R packaging/client-example "$work_directory"
+run_maven -f "$work_directory/client-example" compile dependency:build-classpath -Dmdep.outputFile=class-path.txt
+class_path=$(<"$work_directory/client-example/class-path.txt")
+if tr : '\n' <<<"$class_path" | grep -E 'org/graalvm|io/microraft|io/postrider/postrider-(core|replication|script|server)'; then
+  echo "the client artifact depends on the server libraries above" >&2
+  exit 1
+fi
+
+"$postrider" cluster start --data-dir "$work_directory/cluster"
+output=$("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+  -cp "$work_directory/client-example/target/classes:$class_path" example.SumReadings "$work_directory/cluster/operator.json")
+if [[ $output != '{sum=42}' ]]; then
+  echo "the client example printed '$output'; expected '{sum=42}'" >&2
+  exit 1
+fi
+echo "distribution: 1 passed, 0 failed"
