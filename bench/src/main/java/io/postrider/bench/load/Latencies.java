@@ -1,0 +1,45 @@
+package io.postrider.bench.load;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** An immutable HdrHistogram of microseconds in its compressed form, which processes can exchange. */
+public record Latencies(byte[] compressed) {
+    public static Histogram createHistogram() {
+        return new Histogram(3);
+    }
+
+    public static Latencies copyOf(Histogram histogram) {
+        ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+        return new Latencies(Arrays.copyOf(buffer.array(), histogram.encodeIntoCompressedByteBuffer(buffer)));
+    }
+
+    public long getCount() {
+        return decodeHistogram().getTotalCount();
+    }
+
+    /** Returns NaN if there is no sample. */
+    public double getPercentileMs(double percentile) {
+        Histogram histogram = decodeHistogram();
+        return histogram.getTotalCount() == 0
+                ? Double.NaN
+                : RunClock.toMillis(histogram.getValueAtPercentile(percentile));
+    }
+
+    public Latencies mergeWith(Latencies other) {
+        Histogram merged = createHistogram();
+        merged.add(decodeHistogram());
+        merged.add(other.decodeHistogram());
+        return copyOf(merged);
+    }
+
+    private Histogram decodeHistogram() {
+        try {
+            return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(compressed), 0);
+        } catch (DataFormatException exception) {
+            throw new IllegalStateException("histogram of " + compressed.length + " bytes is malformed", exception);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.postrider.bench.load;
+
+import org.jspecify.annotations.Nullable;
+
+/** One sender and mailbox pair of the system under test, with the generator's record of its messages and outputs. */
+public abstract class LoadChannel {
+    private final int id;
+    private final int mailboxIndex;
+    private long sequence;
+    private int requestedOutputDigest;
+    private volatile long lastOutputSequence;
+    private int receivedOutputDigest;
+
+    protected LoadChannel(int id, int mailboxIndex) {
+        this.id = id;
+        this.mailboxIndex = mailboxIndex;
+    }
+
+    /** Receives null once a message is saved, or the reason why it was refused. */
+    public interface AckCallback {
+        void onResult(@Nullable Throwable error);
+    }
+
+    /** Sends the message numbered {@link #getSequence}. Blocks while the system applies backpressure. */
+    protected abstract void sendMessage(long intendedMicros, OutputRequest output, @Nullable AckCallback callback);
+
+    public final int getId() {
+        return id;
+    }
+
+    public final int getMailboxIndex() {
+        return mailboxIndex;
+    }
+
+    /** Returns the number of the latest message, counting from 1. Other threads may call this only between phases. */
+    public final long getSequence() {
+        return sequence;
+    }
+
+    /** Returns the number of the latest message whose output has arrived. */
+    public final long getLastOutputSequence() {
+        return lastOutputSequence;
+    }
+
+    /** Returns whether exactly the requested outputs arrived, in order. */
+    public final boolean hasExactOutputs() {
+        return requestedOutputDigest == receivedOutputDigest;
+    }
+
+    final void sendNextMessage(long intendedMicros, OutputRequest output, @Nullable AckCallback callback) {
+        sequence++;
+        if (output != OutputRequest.NONE) {
+            requestedOutputDigest = extendDigest(requestedOutputDigest, (int) sequence);
+        }
+        sendMessage(intendedMicros, output, callback);
+    }
+
+    /** Returns false if the output is a repeat or arrives after a later one. */
+    final boolean recordOutput(long outputSequence) {
+        receivedOutputDigest = extendDigest(receivedOutputDigest, (int) outputSequence);
+        boolean inOrder = outputSequence > lastOutputSequence;
+        if (inOrder) {
+            lastOutputSequence = outputSequence;
+        }
+        return inOrder;
+    }
+
+    /** One step of an order-sensitive digest: FNV-1a over 32-bit words, starting from 0. */
+    public static int extendDigest(int digest, int word) {
+        return (digest ^ word) * 16777619;
+    }
+}

@@ -1,0 +1,20 @@
+package io.postrider.bench.load;
+
+/** Receives the generator's samples, for analyses that a histogram cannot serve. Calls never overlap. */
+public interface LoadObserver {
+    LoadObserver NONE = new LoadObserver() {};
+
+    /** Returns whether to report the send and acknowledgement of every message instead of a sample. */
+    default boolean needsEveryAck() {
+        return false;
+    }
+
+    default void onSend(LoadChannel channel, long sequence) {}
+
+    default void onAck(LoadChannel channel, long sequence, long intendedMicros, long nowMicros) {}
+
+    default void onRefusal(LoadChannel channel, long sequence, Throwable error) {}
+
+    /** Reports a regular output. */
+    default void onOutput(long intendedMicros, long nowMicros) {}
+}

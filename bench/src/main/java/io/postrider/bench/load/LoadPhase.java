@@ -1,0 +1,26 @@
+package io.postrider.bench.load;
+
+/**
+ * A period of open-loop load: an unmeasured ramp, an unmeasured time at the full rate, and the measured window.
+ *
+ * @param rate messages per second, over all generator processes
+ * @param outputInterval one message in this many requests an output
+ */
+public record LoadPhase(int rate, int rampSeconds, int settleSeconds, int measuredSeconds, int outputInterval) {
+    private static final double INITIAL_RATE_FRACTION = 0.05;
+
+    /** Returns a phase that ramps for three quarters of {@code warmUpSeconds}. */
+    public static LoadPhase withWarmUp(int rate, int warmUpSeconds, int measuredSeconds, int outputInterval) {
+        int rampSeconds = warmUpSeconds * 3 / 4;
+        return new LoadPhase(rate, rampSeconds, warmUpSeconds - rampSeconds, measuredSeconds, outputInterval);
+    }
+
+    public int getWarmUpSeconds() {
+        return rampSeconds + settleSeconds;
+    }
+
+    double getRateAt(double elapsedMicros) {
+        double rampMicros = rampSeconds * 1e6;
+        return elapsedMicros >= rampMicros ? rate : rate * Math.max(INITIAL_RATE_FRACTION, elapsedMicros / rampMicros);
+    }
+}
