@@ -1,5 +1,7 @@
 package io.postrider.cli;
 
+import io.postrider.bench.command.BenchCommand;
+import io.postrider.bench.command.DevicesCommand;
 import io.postrider.cli.cluster.ClusterCommand;
 import io.postrider.cli.cluster.InitCommand;
 import io.postrider.cli.cluster.NodeCommand;
@@ -26,6 +28,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            DevicesCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -32,7 +32,7 @@ public abstract class LoadChannel {
         return mailboxIndex;
     }
 
-    /** Returns the number of the latest message, counting from 1. Other threads may call this only between phases. */
+    /** Returns the number of the latest message, counting from 1. It is raised before that message is sent. */
     public final long getSequence() {
         return sequence;
     }

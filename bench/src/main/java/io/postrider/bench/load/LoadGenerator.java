@@ -43,13 +43,12 @@ public final class LoadGenerator {
         return traffic;
     }
 
-    /** Starts a phase at {@code earliestStartMicros} or at once. The previous phase must have returned its result. */
-    public RunningPhase startPhase(LoadPhase phase, long earliestStartMicros, LoadObserver observer) {
+    /** Starts a phase. The previous phase must have returned its result. */
+    public RunningPhase startPhase(LoadPhase phase, LoadObserver observer) {
         List<ChannelSchedule> schedules = channelsByThread.stream()
                 .map(channels -> new ChannelSchedule(channels, traffic, channelsPerMailbox, random.split()))
                 .toList();
-        long startMicros = Math.max(earliestStartMicros, RunClock.getMicros());
-        PhaseRecorder recorder = new PhaseRecorder(phase, startMicros, observer, gate);
+        PhaseRecorder recorder = new PhaseRecorder(phase, RunClock.getMicros(), observer, gate);
         currentRecorder = recorder;
         List<BackgroundTask> senders = new ArrayList<>();
         for (ChannelSchedule schedule : schedules) {

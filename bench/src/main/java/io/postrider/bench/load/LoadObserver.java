@@ -1,6 +1,6 @@
 package io.postrider.bench.load;
 
-/** Receives the generator's samples, for analyses that a histogram cannot serve. Calls never overlap. */
+/** Receives the generator's samples, for analyses that a histogram cannot serve. It must be thread-safe. */
 public interface LoadObserver {
     LoadObserver NONE = new LoadObserver() {};
 
@@ -14,6 +14,8 @@ public interface LoadObserver {
     default void onAck(LoadChannel channel, long sequence, long intendedMicros, long nowMicros) {}
 
     default void onRefusal(LoadChannel channel, long sequence, Throwable error) {}
+
+    default void onMove(int mailboxIndex, long epoch) {}
 
     /** Reports a regular output. */
     default void onOutput(long intendedMicros, long nowMicros) {}

@@ -7,6 +7,9 @@ package io.postrider.bench.load;
  * @param outputInterval one message in this many requests an output
  */
 public record LoadPhase(int rate, int rampSeconds, int settleSeconds, int measuredSeconds, int outputInterval) {
+    /** The {@code measuredSeconds} of a window that lasts until {@link RunningPhase#endWindow}. */
+    public static final int OPEN_ENDED = Integer.MAX_VALUE;
+
     private static final double INITIAL_RATE_FRACTION = 0.05;
 
     /** Returns a phase that ramps for three quarters of {@code warmUpSeconds}. */

@@ -40,6 +40,21 @@ public record LoadResult(
                 && outputLatency.getPercentileMs(99) < MAX_P99_MS;
     }
 
+    public void addFigures(Report report) {
+        report.addFigure("rate", phase.rate())
+                .addFigure("warmUpSeconds", phase.getWarmUpSeconds())
+                .addFigure("durationSeconds", phase.measuredSeconds())
+                .addFigure("messageCount", sentCount)
+                .addFigure("handledPerSecond", getHandledPerSecond())
+                .addFigure("sustained", isSustained())
+                .addFigure("ackP50Ms", ackLatency.getPercentileMs(50))
+                .addFigure("ackP99Ms", ackLatency.getPercentileMs(99))
+                .addFigure("latencyP50Ms", outputLatency.getPercentileMs(50))
+                .addFigure("latencyP99Ms", outputLatency.getPercentileMs(99))
+                .addFigure("latencyMaxMs", outputLatency.getPercentileMs(100))
+                .addFigure("latencySampleCount", outputLatency.getCount());
+    }
+
     /** Combines the results of two processes that ran the same phase on different channels. */
     public LoadResult mergeWith(LoadResult other) {
         return new LoadResult(

@@ -9,7 +9,7 @@ final class PhaseRecorder {
     final LoadPhase phase;
     final long startMicros;
     final long windowStartMicros;
-    final long windowEndMicros;
+    volatile long windowEndMicros;
 
     private final LoadObserver observer;
     private final Gate gate;
@@ -21,6 +21,7 @@ final class PhaseRecorder {
     private long recentMaxMovingMicros;
     private long recentSentCount;
     private long recentMaxLagMicros;
+    private long lastSendMicros;
     private long sentCount;
     private long windowOutputCount;
     private long pendingCount;
@@ -35,12 +36,17 @@ final class PhaseRecorder {
         windowEndMicros = windowStartMicros + phase.measuredSeconds() * RunClock.SECOND;
     }
 
-    /** Records a batch of sends, the last of which was {@code lagMicros} behind its schedule. */
-    synchronized void recordSends(int messageCount, int outputCount, long lagMicros) {
+    /** Records a batch of sends, the last of which was due at {@code intendedMicros}. */
+    synchronized void recordSends(int messageCount, int outputCount, long intendedMicros) {
+        lastSendMicros = RunClock.getMicros();
         sentCount += messageCount;
         recentSentCount += messageCount;
         pendingCount += outputCount;
-        recentMaxLagMicros = Math.max(recentMaxLagMicros, lagMicros);
+        recentMaxLagMicros = Math.max(recentMaxLagMicros, lastSendMicros - intendedMicros);
+    }
+
+    synchronized long getLastSendMicros() {
+        return lastSendMicros;
     }
 
     synchronized void recordUnsentMessages() {
@@ -111,7 +117,7 @@ final class PhaseRecorder {
                 Locale.ROOT,
                 "%-7s %4ds sent=%-8d handled=%-8d ackP99=%-7.1f p50=%-7.1f p99=%-7.1f max=%-7.1f movingMax=%-7.1f"
                         + " senderLag=%.1f",
-                second <= 0 ? "warm-up" : second <= phase.measuredSeconds() ? "measure" : "drain",
+                second <= 0 ? "warm-up" : second <= getMeasuredSeconds() ? "measure" : "drain",
                 second,
                 recentSentCount,
                 recentOutputLatency.getTotalCount() * phase.outputInterval(),
@@ -129,9 +135,18 @@ final class PhaseRecorder {
         return line;
     }
 
+    private int getMeasuredSeconds() {
+        return (int) ((windowEndMicros - windowStartMicros) / RunClock.SECOND);
+    }
+
     synchronized LoadResult createResult() {
         return new LoadResult(
-                phase,
+                new LoadPhase(
+                        phase.rate(),
+                        phase.rampSeconds(),
+                        phase.settleSeconds(),
+                        getMeasuredSeconds(),
+                        phase.outputInterval()),
                 sentCount,
                 windowOutputCount,
                 !failed && pendingCount == 0,

@@ -1,7 +1,6 @@
 package io.postrider.bench.load;
 
 import java.util.List;
-import java.util.function.DoubleSupplier;
 
 /** A phase whose sender threads have started. */
 public final class RunningPhase {
@@ -11,7 +10,6 @@ public final class RunningPhase {
     private final PhaseRecorder recorder;
     private final List<BackgroundTask> senders;
     private final BackgroundTask timeline;
-    private long lastSendMicros;
 
     RunningPhase(PhaseRecorder recorder, List<BackgroundTask> senders, Gate gate) {
         this.recorder = recorder;
@@ -35,24 +33,24 @@ public final class RunningPhase {
         return recorder.windowEndMicros;
     }
 
-    /** Valid after {@link #awaitResult}. */
-    public long getLastSendMicros() {
-        return lastSendMicros;
+    public long getWindowMicros() {
+        return recorder.windowEndMicros - recorder.windowStartMicros;
     }
 
-    /** Blocks until the measured window ends, and returns by how much {@code counter} grew during it. */
-    public double measureIncrease(DoubleSupplier counter) {
-        RunClock.sleepUntil(recorder.windowStartMicros);
-        double initialValue = counter.getAsDouble();
-        RunClock.sleepUntil(recorder.windowEndMicros);
-        return counter.getAsDouble() - initialValue;
+    public long getLastSendMicros() {
+        return recorder.getLastSendMicros();
+    }
+
+    /** Ends an open-ended window after a whole number of seconds, within the next two. */
+    public void endWindow() {
+        long elapsedMicros = RunClock.getMicros() - recorder.windowStartMicros;
+        recorder.windowEndMicros = recorder.windowStartMicros + (Math.round(elapsedMicros / 1e6) + 1) * RunClock.SECOND;
     }
 
     /** Waits for the last send, and then for the outstanding acknowledgements and outputs. */
     public LoadResult awaitResult() {
         senders.forEach(BackgroundTask::close);
-        lastSendMicros = RunClock.getMicros();
-        long lastProgressMicros = lastSendMicros;
+        long lastProgressMicros = RunClock.getMicros();
         long previousCount = 0;
         for (long count = recorder.getPendingCount(); count > 0; count = recorder.getPendingCount()) {
             long nowMicros = RunClock.getMicros();

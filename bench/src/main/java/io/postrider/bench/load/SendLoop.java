@@ -44,9 +44,8 @@ final class SendLoop implements Runnable {
 
     @Override
     public void run() {
-        double endOffset = (double) (recorder.windowEndMicros - recorder.startMicros);
         double offset = 0;
-        while (offset < endOffset) {
+        while (recorder.startMicros + (long) offset < recorder.windowEndMicros) {
             long nowMicros = RunClock.getMicros();
             long dueMicros = recorder.startMicros + (long) offset;
             if (nowMicros > recorder.windowEndMicros + OVERRUN_MICROS) {
@@ -55,13 +54,13 @@ final class SendLoop implements Runnable {
             } else if (dueMicros > nowMicros) {
                 RunClock.sleepUntil(Math.max(dueMicros, nowMicros + MIN_SLEEP_MICROS));
             } else {
-                offset = sendBatch(offset, Math.min(endOffset, (double) (nowMicros + 1 - recorder.startMicros)));
+                offset = sendBatch(offset, Math.min(recorder.windowEndMicros, nowMicros + 1) - recorder.startMicros);
             }
         }
     }
 
     /** Sends messages due from {@code firstOffset} until {@code limitOffset}, and returns the next one's offset. */
-    private double sendBatch(double firstOffset, double limitOffset) {
+    private double sendBatch(double firstOffset, long limitOffset) {
         double offset = firstOffset;
         long intendedMicros = 0;
         int messageCount = 0;
@@ -80,7 +79,7 @@ final class SendLoop implements Runnable {
             outputCount += output == OutputRequest.NONE ? 0 : 1;
             offset += 1e6 / (recorder.phase.getRateAt(offset) * schedule.getTrafficShare());
         }
-        recorder.recordSends(messageCount, outputCount, RunClock.getMicros() - intendedMicros);
+        recorder.recordSends(messageCount, outputCount, intendedMicros);
         return offset;
     }
 

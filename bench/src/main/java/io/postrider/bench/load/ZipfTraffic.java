@@ -5,8 +5,6 @@ import java.util.Arrays;
 
 /** Each mailbox's share of the traffic: Zipf with exponent 0.99, capped at 2.5%, with ranks that rotate by epoch. */
 public final class ZipfTraffic {
-    /** The epoch length of traffic whose hot set never shifts. */
-    public static final long STATIONARY = Long.MAX_VALUE;
 
     private static final double EXPONENT = 0.99;
     private static final double MAX_SHARE = 0.025;
@@ -30,6 +28,11 @@ public final class ZipfTraffic {
             remainingShare -= shareByRank[rank];
             remainingWeight -= weight;
         }
+    }
+
+    /** Returns traffic whose hot set never shifts, so that a mailbox's index is its rank. */
+    public static ZipfTraffic createStationary(int mailboxCount) {
+        return new ZipfTraffic(mailboxCount, 0, Long.MAX_VALUE);
     }
 
     public int getMailboxCount() {

@@ -1,0 +1,70 @@
+package io.postrider.bench.campaign;
+
+import io.postrider.bench.device.DeviceModel;
+import io.postrider.bench.mailbox.Groups;
+import io.postrider.bench.mailbox.Layout;
+import io.postrider.client.PostriderClient;
+import io.postrider.protocol.model.GroupSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The parameters of a campaign, which every device process shares.
+ *
+ * @param groupCount the groups per mailbox: {@code verdict}, and copies of {@code audit}
+ * @param messageBytes the approximate size of every message, or 0 for mixed sizes
+ * @param attachment whether a third group is attached and detached during the load
+ */
+public record CampaignPlan(
+        Layout layout, long seed, int groupCount, int messageBytes, int movesPerMinute, Attachment attachment) {
+    public static final int SITE_COUNT = 400;
+    public static final int OUTPUT_INTERVAL = 100;
+
+    /** The code of the group that is attached and detached during the load. */
+    public enum Attachment {
+        NONE,
+        SAME_CODE,
+        NEW_CODE_EACH_TIME
+    }
+
+    /** Returns the plan of the main job: two groups, mixed sizes, moves and live attachment. */
+    public static CampaignPlan withMoves(Layout layout, long seed, int movesPerMinute) {
+        return new CampaignPlan(layout, seed, 2, 0, movesPerMinute, Attachment.SAME_CODE);
+    }
+
+    /** Returns a plan with two groups whose mailboxes the scenario itself moves and reconfigures. */
+    public static CampaignPlan withoutMoves(Layout layout, long seed, int messageBytes) {
+        return new CampaignPlan(layout, seed, 2, messageBytes, 0, Attachment.NONE);
+    }
+
+    /** Creates the campaign's mailboxes with its groups and {@code additionalGroups}. */
+    public void createMailboxes(PostriderClient client, List<GroupSpec> additionalGroups) {
+        List<GroupSpec> groups = new ArrayList<>();
+        groups.add(Groups.defineGroup(
+                "verdict",
+                Map.of(
+                        "maxCelsius", DeviceModel.MAX_CELSIUS,
+                        "mailboxCount", layout.mailboxCount(),
+                        "siteCount", layout.siteCount(),
+                        "outputCount", layout.outputCount(),
+                        "outputPrefix", layout.getOutputPrefix())));
+        listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
+        groups.addAll(additionalGroups);
+        layout.createMailboxes(client, groups);
+    }
+
+    public GroupSpec defineAuditGroup(String name) {
+        return Groups.defineGroup(
+                name,
+                "audit.js",
+                Map.of("mailboxCount", layout.mailboxCount(), "devicesPerMailbox", layout.devicesPerMailbox()));
+    }
+
+    List<String> listAuditGroupNames() {
+        return IntStream.range(1, groupCount)
+                .mapToObj(index -> index == 1 ? "audit" : "audit-" + index)
+                .toList();
+    }
+}

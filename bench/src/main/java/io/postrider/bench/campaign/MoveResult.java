@@ -1,0 +1,15 @@
+package io.postrider.bench.campaign;
+
+import io.postrider.bench.load.Latencies;
+
+/**
+ * The moves that ended in the measured window.
+ *
+ * @param durations one sample for each move that raised its mailbox's epoch
+ * @param refusedCount moves that failed with a retryable error, such as a destination that is down
+ */
+public record MoveResult(Latencies durations, long refusedCount) {
+    MoveResult mergeWith(MoveResult other) {
+        return new MoveResult(durations.mergeWith(other.durations), refusedCount + other.refusedCount);
+    }
+}

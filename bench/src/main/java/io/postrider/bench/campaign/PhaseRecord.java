@@ -1,0 +1,27 @@
+package io.postrider.bench.campaign;
+
+import io.postrider.bench.load.LoadResult;
+import io.postrider.bench.load.Report;
+
+/** What happened in one phase of a campaign. */
+public record PhaseRecord(LoadResult load, MoveResult moves, long attachCount) {
+    public PhaseRecord mergeWith(PhaseRecord other) {
+        return new PhaseRecord(
+                load.mergeWith(other.load), moves.mergeWith(other.moves), attachCount + other.attachCount);
+    }
+
+    public void addFigures(Report report) {
+        load.addFigures(report);
+        report.addFigure("movingLatencyP50Ms", load.movingLatency().getPercentileMs(50))
+                .addFigure("movingLatencyP99Ms", load.movingLatency().getPercentileMs(99))
+                .addFigure("movingLatencyMaxMs", load.movingLatency().getPercentileMs(100))
+                .addFigure("movingSampleCount", load.movingLatency().getCount())
+                .addFigure(
+                        "movesPerMinute",
+                        moves.durations().getCount() * 60 / load.phase().measuredSeconds())
+                .addFigure("moveDurationP50Ms", moves.durations().getPercentileMs(50))
+                .addFigure("moveDurationP99Ms", moves.durations().getPercentileMs(99))
+                .addFigure("refusedMoveCount", moves.refusedCount())
+                .addFigure("liveAttachCount", attachCount);
+    }
+}

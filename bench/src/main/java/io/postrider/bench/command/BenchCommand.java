@@ -1,0 +1,21 @@
+package io.postrider.bench.command;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the scenarios. */
+@Command(
+        name = "bench",
+        description = "Run a benchmark scenario. Exits with 1 unless every result is exact.",
+        synopsisSubcommandLabel = "SCENARIO",
+        subcommands = {
+            CampaignScenario.class,
+            HotMoveScenario.class,
+            FailoverScenario.class,
+            PeerScenario.class,
+            IdleScenario.class,
+            FaultsScenario.class,
+            BacklogScenario.class,
+            LocalityScenario.class,
+            CheckHistoryCommand.class
+        })
+public final class BenchCommand {}

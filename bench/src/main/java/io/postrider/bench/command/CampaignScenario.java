@@ -1,0 +1,197 @@
+package io.postrider.bench.command;
+
+import io.postrider.bench.campaign.Campaign;
+import io.postrider.bench.campaign.CampaignPlan;
+import io.postrider.bench.campaign.ChurnDriver;
+import io.postrider.bench.campaign.PhaseRecord;
+import io.postrider.bench.cluster.BenchCluster;
+import io.postrider.bench.cluster.CpuMeter;
+import io.postrider.bench.cluster.OwnedCluster;
+import io.postrider.bench.cluster.Processes;
+import io.postrider.bench.load.BackgroundTask;
+import io.postrider.bench.load.LoadObserver;
+import io.postrider.bench.load.LoadPhase;
+import io.postrider.bench.load.Progress;
+import io.postrider.bench.load.Report;
+import io.postrider.bench.load.RunClock;
+import io.postrider.bench.load.RunningPhase;
+import io.postrider.bench.mailbox.Layout;
+import io.postrider.bench.mailbox.LoadContext;
+import io.postrider.bench.remote.Coordinator;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "campaign",
+        description = "The main job: skewed device traffic while mailboxes move and groups are attached and detached.")
+final class CampaignScenario extends Scenario {
+    private static final int RESOURCE_SAMPLE_COUNT = 30;
+
+    @Option(
+            names = "--sites",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Simulated sites (default: ${DEFAULT-VALUE}).")
+    int siteCount = CampaignPlan.SITE_COUNT;
+
+    @Option(
+            names = "--senders-per-mailbox",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Devices that send to each mailbox (default: ${DEFAULT-VALUE}).")
+    int sendersPerMailbox = 1;
+
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Groups per mailbox (default: ${DEFAULT-VALUE}).")
+    int groupCount = 2;
+
+    @Option(
+            names = "--message-bytes",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Size of every message (default: mixed sizes).")
+    int messageBytes;
+
+    @Option(
+            names = "--output-interval",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "One message in N causes an output (default: ${DEFAULT-VALUE}).")
+    int outputInterval = CampaignPlan.OUTPUT_INTERVAL;
+
+    @Option(
+            names = "--chain-length",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "Relay every message through N more mailboxes.")
+    int chainLength;
+
+    @Option(
+            names = "--crashes",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "Kill and restart a machine N times, evenly spaced in the window.")
+    int crashCount;
+
+    @Option(
+            names = "--churn",
+            description = "Keep replacing senders, mailboxes and handler code, and sample memory and disk.")
+    boolean churn;
+
+    @Option(
+            names = "--remote-devices",
+            paramLabel = "RUN",
+            description = "Generate no load here; coordinate the processes started with 'devices --join RUN'.")
+    @Nullable
+    String runName;
+
+    @Override
+    void prepareOptions() {
+        checkUsage(groupCount >= 2, "--groups is " + groupCount + "; the gate needs at least 2");
+        int maxBytes = Limits.DEFAULT.maxMessageBytes() - 64;
+        checkUsage(messageBytes <= maxBytes, "--message-bytes is " + messageBytes + "; the limit is " + maxBytes);
+        checkUsage(runName == null || clusterOptions.isExternal(), "--remote-devices needs --cluster");
+        if (crashCount > 0) {
+            requireOwnCluster("--crashes");
+        }
+    }
+
+    @Override
+    void runScenario(BenchCluster cluster, Report report) {
+        LoadPhase phase = createPhase(getRate(computeCampaignRate()), getDurationSeconds(60), outputInterval);
+        LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
+        CampaignPlan plan = createPlan(cluster);
+        if (runName != null) {
+            new Coordinator(cluster.getClient(), runName, gate).runCampaign(plan, phase, report);
+            return;
+        }
+        long startMicros = RunClock.getMicros();
+        try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
+            report.addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
+            CpuMeter cpuMeter = new CpuMeter(cluster::readServerCpuSeconds);
+            PhaseRecord record = campaign.runPhase(phase, LoadObserver.NONE, running -> {
+                List<BackgroundTask> tasks = startActivities(cluster, campaign, running, report);
+                cpuMeter.measureWindow(running);
+                tasks.forEach(BackgroundTask::requestStop);
+                tasks.forEach(BackgroundTask::close);
+            });
+            record.addFigures(report);
+            cpuMeter.addFigures(record.load(), report);
+            campaign.checkVerdicts().addFigures(report);
+        }
+    }
+
+    private CampaignPlan createPlan(BenchCluster cluster) {
+        List<Target> locations = cluster.listLocations();
+        int sites = Math.min(siteCount, getMailboxCount());
+        // A device process reads the outputs of its own sites, so each site then needs its own output mailbox.
+        int outputCount = runName == null ? Math.min(sites, locations.size()) : sites;
+        Layout layout = new Layout(
+                cluster.getPrefix(), getMailboxCount(), sites, sendersPerMailbox, outputCount, chainLength, locations);
+        CampaignPlan.Attachment attachment =
+                churn ? CampaignPlan.Attachment.NEW_CODE_EACH_TIME : CampaignPlan.Attachment.SAME_CODE;
+        return new CampaignPlan(layout, seed, groupCount, messageBytes, getMovesPerMinute(), attachment);
+    }
+
+    private List<BackgroundTask> startActivities(
+            BenchCluster cluster, Campaign campaign, RunningPhase running, Report report) {
+        List<BackgroundTask> tasks = new ArrayList<>();
+        if (crashCount > 0) {
+            tasks.add(BackgroundTask.start("crashes", gate, task -> crashMachines(cluster, running, task, report)));
+        }
+        if (churn) {
+            ChurnDriver driver = new ChurnDriver(
+                    campaign.getLoad().getContext(), campaign.getLoad().getLayout());
+            tasks.add(BackgroundTask.start("churn", gate, task -> {
+                driver.runRounds(task);
+                driver.addFigures(report);
+            }));
+            tasks.add(BackgroundTask.start("resources", gate, task -> sampleResources(cluster, running, task, report)));
+        }
+        return tasks;
+    }
+
+    private void crashMachines(BenchCluster cluster, RunningPhase running, BackgroundTask task, Report report) {
+        OwnedCluster owned = cluster.findOwnedCluster().orElseThrow();
+        SplittableRandom random = new SplittableRandom(seed);
+        long periodMicros = running.getWindowMicros() / crashCount;
+        int count = 0;
+        while (count < crashCount
+                && task.sleepUntil(running.getWindowStartMicros() + periodMicros * count + periodMicros / 4)) {
+            int machineIndex = random.nextInt(owned.getMachineCount());
+            Progress.printLine("killing machine-%d", machineIndex);
+            owned.getProcesses().killMachine(machineIndex);
+            task.sleepFor(Math.min(periodMicros / 4, 10 * RunClock.SECOND));
+            Progress.printLine("restarting machine-%d", machineIndex);
+            owned.getProcesses().restartMachine(machineIndex);
+            if (++count < crashCount) {
+                cluster.waitUntilRecovered(false);
+            }
+        }
+        report.addFigure("crashCount", count);
+    }
+
+    private static void sampleResources(
+            BenchCluster cluster, RunningPhase running, BackgroundTask task, Report report) {
+        long periodMicros = running.getWindowMicros() / RESOURCE_SAMPLE_COUNT;
+        for (long offset = 0; task.sleepUntil(running.getWindowStartMicros() + offset); offset += periodMicros) {
+            Report row = report.addRow("resources")
+                    .addFigure("second", offset / RunClock.SECOND)
+                    .addFigure("generatorRssMiB", Processes.readRssMiB(ProcessHandle.current()));
+            cluster.findOwnedCluster()
+                    .map(OwnedCluster::getMonitor)
+                    .ifPresent(monitor -> row.addFigure("rssMiB", monitor.readRssMiB())
+                            .addFigure("diskMiB", monitor.measureDiskMiB()));
+            Progress.printLine("resources %s", row);
+        }
+    }
+}
