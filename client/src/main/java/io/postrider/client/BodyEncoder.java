@@ -7,12 +7,15 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.Values;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes message bodies and checks them against the cluster's limits. It is thread-safe. */
 final class BodyEncoder {
+    private static final ThreadLocal<ValueReader> READERS = ThreadLocal.withInitial(ValueReader::new);
+
     private final Limits limits;
 
     BodyEncoder(Limits limits) {
@@ -31,12 +34,13 @@ final class BodyEncoder {
     void checkBody(byte[] body, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, body.length);
         Arguments.checkMessageSize("message body", length, limits);
+        ValueReader reader = READERS.get();
         try {
-            Values.validate(new Slice(body, offset, length), limits.maxNestingDepth());
+            reader.reset(body, offset, length).validateRemaining(limits.maxNestingDepth());
         } catch (MalformedDataException exception) {
             String message = "invalid message body: " + exception.getMessage();
             throw new PostriderException(
-                    message.contains("maxNestingDepth") ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_ARGUMENT,
+                    Values.isDepthViolation(exception) ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_ARGUMENT,
                     message);
         }
     }

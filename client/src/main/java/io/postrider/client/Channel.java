@@ -85,6 +85,7 @@ public final class Channel {
         deliveredBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
         openChannel().send(body, offset, length);
         if (failure != null) {
+            sender.recordFailure(this);
             releaseBytes();
         } else if (!tracked) {
             tracked = true;
@@ -140,7 +141,9 @@ public final class Channel {
     }
 
     private void failChannel(PostriderException exception) {
-        sender.recordFailure(this);
+        if (releasedBytes < deliveredBytes) {
+            sender.recordFailure(this);
+        }
         failure = exception;
         releaseBytes();
         AcknowledgementListener current = listener;

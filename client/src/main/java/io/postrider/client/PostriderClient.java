@@ -35,13 +35,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostriderClient extends ClusterClient implements AutoCloseable {
     private static final long CONNECT_TIMEOUT_MS = 15_000;
-    private static final long RELEASE_TIMEOUT_MS = 2000;
     private static final int ALL_HANDLERS_MASK = (1 << Handler.values().length) - 1;
 
     private final Transport transport;
     private final Router router;
     private final SenderServices services;
     private final SingleMessageSender singleMessages;
+    private volatile boolean disconnected;
 
     private PostriderClient(Transport transport, Router router, Limits limits) {
         super(router);
@@ -171,18 +171,15 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
      */
     @Override
     public void close() {
+        if (disconnected) {
+            return;
+        }
         if (services.isLoopThread().getAsBoolean()) {
             throw new IllegalStateException("close would block the client's event loop");
         }
         try {
             CompletableFuture<Void> sendersClosed = closeSenders();
-            CallOptions releaseOptions = CallOptions.DEFAULT.withTimeoutMs(RELEASE_TIMEOUT_MS);
-            // Each sendMessage call reports its own outcome, and a channel that is not released expires.
-            awaitResult(getRunner()
-                    .<Void>runCall(
-                            "close", CallOptions.DEFAULT, call -> singleMessages.awaitIdle(() -> call.complete(null)))
-                    .thenCompose(_ -> getRunner().runCall("close", releaseOptions, singleMessages::closeChannels))
-                    .handle((_, _) -> true));
+            awaitResult(getRunner().runCall("close", CallOptions.DEFAULT, singleMessages::close));
             awaitResult(sendersClosed);
         } finally {
             abort();
@@ -191,6 +188,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
 
     /** Disconnects at once. Unacknowledged messages may be lost, and unfinished calls fail with {@code CANCELLED}. */
     public void abort() {
+        disconnected = true;
         var _ = closeSenders();
         CompletableFuture<Void> aborted = getRunner()
                 .runCall("abort", CallOptions.DEFAULT, _ -> getRunner().abortCalls());

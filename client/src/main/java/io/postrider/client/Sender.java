@@ -133,7 +133,8 @@ public final class Sender {
             closeFuture = services.runner().runCall("close", callOptions, call -> {
                 List<Channel> flushing = listUnflushedChannels();
                 Runnable onFlushed = () -> {
-                    Cancellable release = session.close(call::recordProgress, () -> reportFailures(call, flushing));
+                    call.cancelTimeout();
+                    Cancellable release = session.close(() -> reportFailures(call, flushing));
                     call.setStep(() -> {
                         release.cancel();
                         services.openSenders().remove(this);
@@ -152,6 +153,10 @@ public final class Sender {
     void checkOpen() {
         if (closed) {
             throw new PostriderException(CLOSED.code(), CLOSED.message());
+        }
+        if (session.isFenced()) {
+            throw new PostriderException(
+                    ErrorCode.SENDER_FENCED, session.createFencedFailure().message());
         }
     }
 
@@ -189,16 +194,17 @@ public final class Sender {
         }
     }
 
+    /** Notes that a failed channel has discarded messages, unless its failure has been reported. */
     void recordFailure(Channel channel) {
-        unreportedFailures.add(channel);
+        if (channels.get(channel.getMailbox()) == channel) {
+            unreportedFailures.add(channel);
+        }
     }
 
     /** Forgets a channel whose failure has been reported. */
     void discardChannel(Channel channel) {
         unreportedFailures.remove(channel);
-        if (Objects.requireNonNull(channel.getFailure()).getCode() != ErrorCode.SENDER_FENCED) {
-            channels.remove(channel.getMailbox(), channel);
-        }
+        channels.remove(channel.getMailbox(), channel);
     }
 
     private List<Channel> listUnflushedChannels() {

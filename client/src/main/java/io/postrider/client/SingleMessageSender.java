@@ -7,6 +7,7 @@ import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.routing.PendingItem;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.sending.ChannelRelease;
 import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.sending.SenderSession;
 import java.util.ArrayDeque;
@@ -47,22 +48,16 @@ final class SingleMessageSender {
         call.setStep(message);
     }
 
-    /** Runs {@code callback} once every call has ended. */
-    void awaitIdle(Runnable callback) {
-        idleCallbacks.add(callback);
+    /** Waits until every call has ended, each with its own outcome, and then releases the channels. */
+    void close(Call<Void> call) {
+        call.cancelTimeout();
+        idleCallbacks.add(() -> {
+            List<SendChannel> channels =
+                    streams.values().stream().map(stream -> stream.channel).toList();
+            streams.clear();
+            call.setStep(new ChannelRelease(router.getLoop(), channels, () -> call.complete(null)));
+        });
         checkIdle();
-    }
-
-    /** Releases the state of all channels in their mailboxes. */
-    void closeChannels(Call<Void> call) {
-        List<SendChannel> channels =
-                streams.values().stream().map(stream -> stream.channel).toList();
-        streams.clear();
-        if (channels.isEmpty()) {
-            call.complete(null);
-        } else {
-            call.setStep(SenderSession.closeChannels(channels, call::recordProgress, () -> call.complete(null)));
-        }
     }
 
     private Stream getStream(String mailbox) {

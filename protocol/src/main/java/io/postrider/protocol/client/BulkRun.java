@@ -32,7 +32,8 @@ final class BulkRun<R> implements Cancellable {
     private final Call<?> call;
     private final List<Item> items;
     private final Consumer<Map<String, R>> onSucceeded;
-    private @Nullable RequestId requestId;
+    private @Nullable RequestId firstRequestId;
+    private long lastSequence;
     private int doneCount;
     private long lastReportAtNs;
     private boolean cancelled;
@@ -96,7 +97,8 @@ final class BulkRun<R> implements Cancellable {
         PostriderException unknown = new PostriderException(failure, true);
         for (Item item : items) {
             if (!item.finished) {
-                item.error = item.step instanceof PendingItem pending && pending.isInDoubt() ? unknown : notApplied;
+                boolean inDoubt = item.changed || (item.step instanceof PendingItem pending && pending.isInDoubt());
+                item.error = inDoubt ? unknown : notApplied;
             }
         }
         return Objects.requireNonNull(createException(collectResults()));
@@ -112,8 +114,8 @@ final class BulkRun<R> implements Cancellable {
     }
 
     private void finishRun() {
-        if (requestId != null) {
-            sessions.releaseRequestId(requestId);
+        if (firstRequestId != null) {
+            sessions.releaseRequestId(new RequestId(firstRequestId.sessionId(), lastSequence));
         }
         Map<String, R> results = collectResults();
         BulkException exception = createException(results);
@@ -166,6 +168,8 @@ final class BulkRun<R> implements Cancellable {
         private Cancellable step = Cancellable.NONE;
         private @Nullable R result;
         private @Nullable PostriderException error;
+        private int requestCount;
+        private boolean changed;
         private boolean finished;
 
         private Item(SelectedMailbox mailbox) {
@@ -182,14 +186,26 @@ final class BulkRun<R> implements Cancellable {
 
         /** Runs {@code operation} on the mailbox. A failure finishes the item. */
         void executeOperation(Operation operation, Consumer<OperationResult> onSuccess) {
+            attemptOperation(operation, operationResult -> {
+                if (operationResult instanceof Failure failure) {
+                    fail(failure);
+                } else {
+                    onSuccess.accept(operationResult);
+                }
+            });
+        }
+
+        /** Records that an attempt changed the mailbox, so that a later failure cannot claim to be not applied. */
+        void markChanged() {
+            changed = true;
+        }
+
+        /** Like {@link #executeOperation}, but also passes a failure to {@code receiver}. */
+        void attemptOperation(Operation operation, Consumer<OperationResult> receiver) {
             ClusterAccess.OperationCallback callback = new ClusterAccess.OperationCallback() {
                 @Override
                 public void onResult(long mailboxId, OperationResult operationResult) {
-                    if (operationResult instanceof Failure failure) {
-                        fail(failure);
-                    } else {
-                        onSuccess.accept(operationResult);
-                    }
+                    receiver.accept(operationResult);
                 }
 
                 @Override
@@ -199,7 +215,7 @@ final class BulkRun<R> implements Cancellable {
                     }
                 }
             };
-            RequestId id = operation instanceof Operation.Deduplicated ? getRequestId() : RequestId.NONE;
+            RequestId id = operation instanceof Operation.Deduplicated ? allocateRequestId() : RequestId.NONE;
             MailboxLocation location = mailbox.location();
             step = location == null
                     ? router.getOperations().executeByName(getName(), 0, id, operation, callback)
@@ -220,7 +236,7 @@ final class BulkRun<R> implements Cancellable {
             if (mailbox.optional() && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
                 finishItem();
             } else {
-                fail(Call.convertRefusal(failure));
+                fail(changed ? new PostriderException(failure, true) : Call.convertRefusal(failure));
             }
         }
 
@@ -229,11 +245,13 @@ final class BulkRun<R> implements Cancellable {
             finishItem();
         }
 
-        private RequestId getRequestId() {
-            if (requestId == null) {
-                requestId = sessions.acquireRequestId();
+        private RequestId allocateRequestId() {
+            if (firstRequestId == null) {
+                firstRequestId = sessions.acquireRequestId();
             }
-            return requestId;
+            long sequence = firstRequestId.sequence() + requestCount++;
+            lastSequence = Math.max(lastSequence, sequence);
+            return new RequestId(firstRequestId.sessionId(), sequence);
         }
 
         private void finishItem() {

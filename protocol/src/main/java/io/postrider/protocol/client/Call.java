@@ -48,6 +48,11 @@ public final class Call<T> {
         lastProgressAtNs = loop.getNanoTime();
     }
 
+    /** Disables the timeout, for a step that bounds its own duration. */
+    public void cancelTimeout() {
+        timer.cancel();
+    }
+
     /** Returns false if the call had already ended. {@code result} is null only for a {@code Void} call. */
     public boolean complete(@Nullable T result) {
         releaseResources();

@@ -4,12 +4,9 @@ import io.postrider.protocol.cluster.ClusterAdmin;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.RecoveryMode;
-import io.postrider.protocol.cluster.Topology;
-import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LogLine;
-import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
@@ -19,15 +16,11 @@ import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +35,7 @@ public class ClusterClient {
     private final SessionPool sessions;
     private final CallOptions options;
     private final NameLister names;
+    private final SelectionCalls selections;
     private final PlacementCalls placements;
 
     public ClusterClient(Router router) {
@@ -54,6 +48,7 @@ public class ClusterClient {
         this.sessions = sessions;
         this.options = options;
         names = new NameLister(router);
+        selections = new SelectionCalls(router, sessions, names);
         placements = new PlacementCalls(router, sessions);
     }
 
@@ -106,13 +101,16 @@ public class ClusterClient {
     /** Describes the selected mailboxes that exist. */
     public final CompletableFuture<List<MailboxInfo>> listMailboxes(Selector selector) {
         return runner.runCall(
-                "listMailboxes", options.withAllowEmpty(true), call -> describeSelection(call, selector, List::copyOf));
+                "listMailboxes",
+                options.withAllowEmpty(true),
+                call -> selections.describeSelection(call, selector, List::copyOf));
     }
 
     public final CompletableFuture<Optional<MailboxInfo>> describeMailbox(String name) {
         return runner.runCall("describeMailbox", options.withAllowEmpty(true), call -> {
             Arguments.checkMailboxName(name, getCachedLimits());
-            describeSelection(call, Selector.of(name), infos -> infos.stream().findFirst());
+            selections.describeSelection(
+                    call, Selector.of(name), infos -> infos.stream().findFirst());
         });
     }
 
@@ -136,7 +134,7 @@ public class ClusterClient {
         return runner.runCall(
                 "detachGroup",
                 options,
-                call -> executeOperation(
+                call -> selections.executeOperation(
                         call,
                         selector,
                         operation,
@@ -152,12 +150,14 @@ public class ClusterClient {
     public final CompletableFuture<EncodedValue> getBriefcase(String mailbox, String group) {
         return runner.runCall("getBriefcase", options.withAllowEmpty(false), call -> {
             Arguments.checkMailboxName(mailbox, getCachedLimits());
-            readBriefcases(call, Selector.of(mailbox), group, briefcases -> call.complete(briefcases.get(mailbox)));
+            selections.readBriefcases(
+                    call, Selector.of(mailbox), group, briefcases -> call.complete(briefcases.get(mailbox)));
         });
     }
 
     public final CompletableFuture<Map<String, EncodedValue>> getBriefcases(Selector selector, String group) {
-        return runner.runCall("getBriefcases", options, call -> readBriefcases(call, selector, group, call::complete));
+        return runner.runCall(
+                "getBriefcases", options, call -> selections.readBriefcases(call, selector, group, call::complete));
     }
 
     /** Completes when every selected mailbox serves at {@code target}. */
@@ -178,7 +178,7 @@ public class ClusterClient {
     public final CompletableFuture<List<MailboxMove>> planMoves(Selector selector, int maxMoves) {
         return runner.runCall("planMoves", options, call -> {
             Arguments.checkMinimum("maxMoves", maxMoves, 0);
-            describeSelection(call, selector, infos -> placements.planMoves(infos, maxMoves));
+            selections.describeSelection(call, selector, infos -> placements.planMoves(infos, maxMoves));
         });
     }
 
@@ -196,15 +196,7 @@ public class ClusterClient {
     }
 
     public final CompletableFuture<List<MailboxDeadLetter>> listDeadLetters(Selector selector) {
-        return runner.runCall(
-                "listDeadLetters",
-                options,
-                call -> this.<List<MailboxDeadLetter>>runOnSelection(
-                        call,
-                        selector,
-                        item -> readDeadLetters(item, new ArrayList<>()),
-                        results -> call.complete(
-                                results.values().stream().flatMap(List::stream).toList())));
+        return runner.runCall("listDeadLetters", options, call -> selections.listDeadLetters(call, selector));
     }
 
     /** Returns the number of deleted dead letters. */
@@ -212,7 +204,7 @@ public class ClusterClient {
         return runner.runCall(
                 "deleteDeadLetters",
                 options,
-                call -> executeOperation(
+                call -> selections.executeOperation(
                         call,
                         selector,
                         new Operation.DeleteDeadLetters(),
@@ -309,72 +301,8 @@ public class ClusterClient {
         return runner.runCall(
                 callName,
                 options,
-                call -> executeOperation(call, selector, operation, result -> result, _ -> call.complete(null)));
-    }
-
-    private <R> void executeOperation(
-            Call<?> call,
-            Selector selector,
-            Operation operation,
-            Function<OperationResult, R> converter,
-            Consumer<Map<String, R>> onSucceeded) {
-        Arguments.checkOperation(operation, getCachedLimits());
-        runOnSelection(
-                call,
-                selector,
-                item -> item.executeOperation(operation, result -> item.succeed(converter.apply(result))),
-                onSucceeded);
-    }
-
-    private <R> void runOnSelection(
-            Call<?> call, Selector selector, Consumer<BulkRun<R>.Item> action, Consumer<Map<String, R>> onSucceeded) {
-        names.expandSelector(
-                call,
-                selector,
-                mailboxes -> new BulkRun<>(router, sessions, call, mailboxes, onSucceeded).startItems(action));
-    }
-
-    private <T> void describeSelection(Call<T> call, Selector selector, Function<Collection<MailboxInfo>, T> finisher) {
-        Function<OperationResult, MailboxDescription> converter =
-                result -> ((OperationResult.Described) result).description();
-        executeOperation(
-                call,
-                selector,
-                new Operation.Describe(),
-                converter,
-                descriptions -> router.getTargets()
-                        .runWithRecentTopology(() -> call.complete(finisher.apply(descriptions.values().stream()
-                                .map(this::addReplicas)
-                                .toList()))));
-    }
-
-    private MailboxInfo addReplicas(MailboxDescription description) {
-        Topology.ShardEntry shard = router.getTopology()
-                .getSnapshot()
-                .getShard(description.location().shardId());
-        return new MailboxInfo(
-                description,
-                shard == null ? List.of(description.node()) : shard.membership().voters());
-    }
-
-    private void readBriefcases(
-            Call<?> call, Selector selector, String group, Consumer<Map<String, EncodedValue>> onSucceeded) {
-        Function<OperationResult, EncodedValue> converter =
-                result -> EncodedValue.ofBriefcase(((OperationResult.BriefcaseValue) result).briefcase());
-        executeOperation(call, selector, new Operation.GetBriefcase(group), converter, onSucceeded);
-    }
-
-    private static void readDeadLetters(BulkRun<List<MailboxDeadLetter>>.Item item, List<MailboxDeadLetter> letters) {
-        long afterId = letters.isEmpty() ? 0 : letters.getLast().id();
-        item.executeOperation(new Operation.ListDeadLetters(afterId), result -> {
-            List<DeadLetter> page = ((OperationResult.DeadLetters) result).deadLetters();
-            page.forEach(letter -> letters.add(MailboxDeadLetter.of(item.getName(), letter)));
-            if (page.isEmpty()) {
-                item.succeed(letters);
-            } else {
-                readDeadLetters(item, letters);
-            }
-        });
+                call -> selections.executeOperation(
+                        call, selector, operation, result -> result, _ -> call.complete(null)));
     }
 
     private void openCursor(Call<Subscription> call, String mailbox, Operation.OpenSubscription opening) {

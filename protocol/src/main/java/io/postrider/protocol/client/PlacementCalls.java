@@ -8,12 +8,11 @@ import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.Placement;
+import io.postrider.protocol.routing.Locator;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TargetResolver;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that put mailboxes on targets: create, move and the planning of moves. */
 final class PlacementCalls {
+    private static final int MAX_MOVE_RETRIES = 3;
+
     private final Router router;
     private final SessionPool sessions;
 
@@ -41,12 +42,12 @@ final class PlacementCalls {
     /** Where a name is listed twice, the first entry counts, as it would in two calls. */
     void createMailboxes(Call<Void> call, List<MailboxSpec> specs) {
         Map<String, MailboxSpec> specsByName = HashMap.newHashMap(specs.size());
-        Map<Target, Integer> countsByTarget = new LinkedHashMap<>();
+        SharedResolutions resolutions = new SharedResolutions(router.getTargets(), 1);
         // One request carries one set of code, so mailboxes with equal code are made adjacent.
         Map<InitialCode, List<SelectedMailbox>> mailboxesByCode = new LinkedHashMap<>();
         for (MailboxSpec spec : specs) {
             if (specsByName.putIfAbsent(spec.name(), spec) == null) {
-                countsByTarget.merge(spec.target(), 1, Integer::sum);
+                resolutions.countItem(spec.target());
                 mailboxesByCode
                         .computeIfAbsent(new InitialCode(spec.groups(), spec.controller()), _ -> new ArrayList<>())
                         .add(new SelectedMailbox(spec.name(), null, false));
@@ -56,13 +57,9 @@ final class PlacementCalls {
         mailboxesByCode.keySet().forEach(code -> Arguments.checkCode(code.groups(), code.controller(), limits));
         List<SelectedMailbox> mailboxes =
                 mailboxesByCode.values().stream().flatMap(List::stream).toList();
-        resolveTargets(
-                call,
-                countsByTarget,
-                1,
-                resolved -> new BulkRun<OperationResult>(router, sessions, call, mailboxes, _ -> call.complete(null))
-                        .startItems(item -> createMailbox(
-                                item, Objects.requireNonNull(specsByName.get(item.getName())), resolved)));
+        BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, _ -> call.complete(null));
+        run.startItems(
+                item -> createMailbox(item, Objects.requireNonNull(specsByName.get(item.getName())), resolutions));
     }
 
     void moveMailboxes(Call<Map<String, OperationResult.Located>> call, List<MailboxMove> moves) {
@@ -85,23 +82,10 @@ final class PlacementCalls {
             Call<Map<String, OperationResult.Located>> call,
             List<SelectedMailbox> mailboxes,
             Function<String, Target> targetByName) {
-        Map<Target, Integer> countsByTarget = new LinkedHashMap<>();
-        mailboxes.forEach(mailbox -> countsByTarget.merge(targetByName.apply(mailbox.name()), 1, Integer::sum));
+        SharedResolutions resolutions = new SharedResolutions(router.getTargets(), TargetResolver.MIN_MOVE_PROBE_COUNT);
+        mailboxes.forEach(mailbox -> resolutions.countItem(targetByName.apply(mailbox.name())));
         BulkRun<OperationResult.Located> run = new BulkRun<>(router, sessions, call, mailboxes, call::complete);
-        resolveTargets(
-                call,
-                countsByTarget,
-                TargetResolver.MIN_MOVE_PROBE_COUNT,
-                resolved -> run.startItems(item -> {
-                    Target target = targetByName.apply(item.getName());
-                    Placement placement = resolved.placements().get(target);
-                    if (placement == null) {
-                        item.fail(resolved.getFailure(target));
-                    } else {
-                        item.executeOperation(
-                                placement.assignMove(), result -> item.succeed((OperationResult.Located) result));
-                    }
-                }));
+        run.startItems(item -> new ItemMove(item, targetByName.apply(item.getName()), resolutions).startAttempt());
     }
 
     /** Returns the moves to each mailbox's busiest site that has an active node, by descending gain in local traffic. */
@@ -133,7 +117,7 @@ final class PlacementCalls {
         return gains.stream().limit(maxMoves).map(Map.Entry::getKey).toList();
     }
 
-    private void createMailbox(BulkRun<OperationResult>.Item item, MailboxSpec spec, ResolvedTargets resolved) {
+    private void createMailbox(BulkRun<OperationResult>.Item item, MailboxSpec spec, SharedResolutions resolutions) {
         Consumer<@Nullable Failure> callback = failure -> {
             if (failure == null) {
                 item.succeed(OperationResult.COMPLETED);
@@ -141,46 +125,63 @@ final class PlacementCalls {
                 item.fail(failure);
             }
         };
-        Placement placement = resolved.placements().get(spec.target());
-        item.setStep(
-                placement == null
-                        ? router.getLocator()
-                                .failUnlessExists(spec.name(), resolved.getFailure(spec.target()), callback)
-                        : router.getLocator().createMailbox(spec, placement.assignShard(), callback));
-    }
-
-    private void resolveTargets(
-            Call<?> call, Map<Target, Integer> countsByTarget, int minProbeCount, Consumer<ResolvedTargets> callback) {
-        ResolvedTargets resolved = new ResolvedTargets(new HashMap<>(), new HashMap<>());
-        Runnable checkDone = () -> {
-            call.recordProgress();
-            if (resolved.placements().size() + resolved.failures().size() == countsByTarget.size()) {
-                callback.accept(resolved);
-            }
-        };
-        List<Cancellable> resolutions = new ArrayList<>();
-        countsByTarget.forEach((target, count) -> {
-            Consumer<Placement> onResolved = placement -> {
-                resolved.placements().put(target, placement);
-                checkDone.run();
-            };
-            Consumer<Failure> onFailed = failure -> {
-                resolved.failures().put(target, failure);
-                checkDone.run();
-            };
-            resolutions.add(
-                    router.getTargets().resolveTarget(target, Math.max(count, minProbeCount), onResolved, onFailed));
-        });
-        call.setStep(() -> resolutions.forEach(Cancellable::cancel));
-        checkDone.run();
+        Locator locator = router.getLocator();
+        resolutions.resolveTarget(
+                item,
+                spec.target(),
+                0,
+                placement -> item.setStep(locator.createMailbox(spec, placement.assignShard(), callback)),
+                failure -> item.setStep(locator.failUnlessExists(spec.name(), failure, callback)));
     }
 
     private record InitialCode(
             List<GroupSpec> groups, @Nullable String controller) {}
 
-    private record ResolvedTargets(Map<Target, Placement> placements, Map<Target, Failure> failures) {
-        Failure getFailure(Target target) {
-            return Objects.requireNonNull(failures.get(target));
+    /** Moves one mailbox, and chooses another shard if the destination stalls or fails over to outside the target. */
+    private static final class ItemMove {
+        private final BulkRun<OperationResult.Located>.Item item;
+        private final Target target;
+        private final SharedResolutions resolutions;
+        private int retryCount;
+
+        ItemMove(BulkRun<OperationResult.Located>.Item item, Target target, SharedResolutions resolutions) {
+            this.item = item;
+            this.target = target;
+            this.resolutions = resolutions;
+        }
+
+        void startAttempt() {
+            resolutions.resolveTarget(
+                    item,
+                    target,
+                    retryCount,
+                    placement -> item.attemptOperation(placement.assignMove(), this::onResult),
+                    item::fail);
+        }
+
+        private void onResult(OperationResult result) {
+            if (result instanceof OperationResult.Located located) {
+                if (target.matchesNode(located.node())) {
+                    item.succeed(located);
+                    return;
+                }
+                item.markChanged();
+                retryOrFail(new Failure(
+                        ErrorCode.MOVE_ABORTED,
+                        "mailbox '" + item.getName() + "' is on "
+                                + located.node().getName()
+                                + ", outside the target, because its destination failed over"));
+            } else {
+                retryOrFail((Failure) result);
+            }
+        }
+
+        private void retryOrFail(Failure failure) {
+            if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < MAX_MOVE_RETRIES) {
+                startAttempt();
+            } else {
+                item.fail(failure);
+            }
         }
     }
 }

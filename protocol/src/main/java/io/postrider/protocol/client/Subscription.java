@@ -73,7 +73,8 @@ public final class Subscription {
 
     /** Returns the next messages as soon as there are any, or an empty list after {@code timeoutMs}. */
     public CompletableFuture<List<Message>> poll(long timeoutMs) {
-        return runner.runCall("poll", options.withTimeoutMs(Long.MAX_VALUE), call -> {
+        return runner.runCall("poll", options, call -> {
+            call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);
             Cancellable timer = router.getLoop()

@@ -13,10 +13,8 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,7 +30,7 @@ public final class SenderSession {
     private final SendContext context;
     private final Operation.OpenChannel openOperation;
     private final Set<SendChannel> channels = new LinkedHashSet<>();
-    private boolean fenced;
+    private volatile boolean fenced;
 
     private SenderSession(SendContext context, SenderIdentity identity) {
         this.context = context;
@@ -69,6 +67,7 @@ public final class SenderSession {
         return openOperation.sender();
     }
 
+    /** Any thread may call this. */
     public boolean isFenced() {
         return fenced;
     }
@@ -106,30 +105,13 @@ public final class SenderSession {
 
     /** Discards unacknowledged messages, and releases the state of an unnamed sender in its mailboxes. */
     public Cancellable close(Runnable onClosed) {
-        return close(() -> {}, onClosed);
-    }
-
-    /** Like {@link #close(Runnable)}, and calls {@code onProgress} for each released channel. */
-    public Cancellable close(Runnable onProgress, Runnable onClosed) {
         context.namedSessions.remove(getIdentity().name(), this);
         List<SendChannel> closingChannels = List.copyOf(channels);
-        if (isNamed() || closingChannels.isEmpty()) {
+        if (isNamed()) {
             closingChannels.forEach(SendChannel::cancel);
             return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
         }
-        return closeChannels(closingChannels, onProgress, onClosed);
-    }
-
-    /** Closes {@code closingChannels}, of which there is at least one, and calls {@code onClosed} after the last. */
-    public static Cancellable closeChannels(List<SendChannel> closingChannels, Runnable onProgress, Runnable onClosed) {
-        Map<SendChannel, Cancellable> calls = new LinkedHashMap<>();
-        for (SendChannel channel : closingChannels) {
-            calls.put(channel, channel.close(() -> {
-                calls.remove(channel);
-                (calls.isEmpty() ? onClosed : onProgress).run();
-            }));
-        }
-        return () -> calls.values().forEach(Cancellable::cancel);
+        return new ChannelRelease(context.loop, closingChannels, onClosed);
     }
 
     Operation.OpenChannel getOpenOperation() {

@@ -1,0 +1,101 @@
+package io.postrider.protocol.client;
+
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The calls that run operations on the mailboxes of a selector. */
+final class SelectionCalls {
+    private final Router router;
+    private final SessionPool sessions;
+    private final NameLister names;
+
+    SelectionCalls(Router router, SessionPool sessions, NameLister names) {
+        this.router = router;
+        this.sessions = sessions;
+        this.names = names;
+    }
+
+    void listDeadLetters(Call<List<MailboxDeadLetter>> call, Selector selector) {
+        this.<List<MailboxDeadLetter>>runOnSelection(
+                call,
+                selector,
+                item -> readDeadLetters(item, new ArrayList<>()),
+                results -> call.complete(
+                        results.values().stream().flatMap(List::stream).toList()));
+    }
+
+    <R> void executeOperation(
+            Call<?> call,
+            Selector selector,
+            Operation operation,
+            Function<OperationResult, R> converter,
+            Consumer<Map<String, R>> onSucceeded) {
+        Arguments.checkOperation(operation, router.getTopology().getSnapshot().getLimits());
+        runOnSelection(
+                call,
+                selector,
+                item -> item.executeOperation(operation, result -> item.succeed(converter.apply(result))),
+                onSucceeded);
+    }
+
+    private <R> void runOnSelection(
+            Call<?> call, Selector selector, Consumer<BulkRun<R>.Item> action, Consumer<Map<String, R>> onSucceeded) {
+        names.expandSelector(
+                call,
+                selector,
+                mailboxes -> new BulkRun<>(router, sessions, call, mailboxes, onSucceeded).startItems(action));
+    }
+
+    <T> void describeSelection(Call<T> call, Selector selector, Function<Collection<MailboxInfo>, T> finisher) {
+        Function<OperationResult, MailboxDescription> converter =
+                result -> ((OperationResult.Described) result).description();
+        executeOperation(
+                call,
+                selector,
+                new Operation.Describe(),
+                converter,
+                descriptions -> router.getTargets()
+                        .runWithRecentTopology(() -> call.complete(finisher.apply(descriptions.values().stream()
+                                .map(this::addReplicas)
+                                .toList()))));
+    }
+
+    private MailboxInfo addReplicas(MailboxDescription description) {
+        Topology.ShardEntry shard = router.getTopology()
+                .getSnapshot()
+                .getShard(description.location().shardId());
+        return new MailboxInfo(
+                description,
+                shard == null ? List.of(description.node()) : shard.membership().voters());
+    }
+
+    void readBriefcases(
+            Call<?> call, Selector selector, String group, Consumer<Map<String, EncodedValue>> onSucceeded) {
+        Function<OperationResult, EncodedValue> converter =
+                result -> EncodedValue.ofBriefcase(((OperationResult.BriefcaseValue) result).briefcase());
+        executeOperation(call, selector, new Operation.GetBriefcase(group), converter, onSucceeded);
+    }
+
+    private static void readDeadLetters(BulkRun<List<MailboxDeadLetter>>.Item item, List<MailboxDeadLetter> letters) {
+        long afterId = letters.isEmpty() ? 0 : letters.getLast().id();
+        item.executeOperation(new Operation.ListDeadLetters(afterId), result -> {
+            List<DeadLetter> page = ((OperationResult.DeadLetters) result).deadLetters();
+            page.forEach(letter -> letters.add(MailboxDeadLetter.of(item.getName(), letter)));
+            if (page.isEmpty()) {
+                item.succeed(letters);
+            } else {
+                readDeadLetters(item, letters);
+            }
+        });
+    }
+}
