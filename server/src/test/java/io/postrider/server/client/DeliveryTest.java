@@ -1,0 +1,126 @@
+package io.postrider.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.client.PostriderClient;
+import io.postrider.client.Sender;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.GroupSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks order-sensitive digests of pipelined senders, each with its own client and location cache. */
+class DeliveryTest extends ClientFixture {
+    private static final GroupSpec DIGEST = PostriderClient.defineGroup("digest", """
+            {
+              createBriefcase: () => ({}),
+              onMessage(message, ctx) {
+                const digest = ctx.briefcase[message.sender] ?? 0;
+                ctx.briefcase[message.sender] = (Math.imul(digest, 31) + message.body + message.sequence) | 0;
+              },
+            }
+            """);
+
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final Map<String, Integer> expectedDigests = new ConcurrentHashMap<>();
+
+    @Test
+    void keepsOrderWhileMailboxHopsThirtyTimes() {
+        createMailbox(mailbox, DIGEST);
+        long firstEpoch = describeMailbox(mailbox).location().epoch();
+
+        runUnderLoad(() -> {
+            for (int hop = 1; hop <= 30; hop++) {
+                client.moveMailbox(selector, getSite(hop)).join();
+            }
+        });
+
+        assertThat(awaitBriefcase(mailbox, "digest")).isEqualTo(expectedDigests);
+        assertThat(describeMailbox(mailbox).location().epoch()).isEqualTo(firstEpoch + 30);
+    }
+
+    @Test
+    void keepsOrderAndOffsetsWhileOwnerIsFrozen() {
+        createMailbox(mailbox, DIGEST);
+        createMailbox(getChild("retained"));
+        sendMessages(getChild("retained"), 1, 2);
+        List<Long> offsets = readOffsets();
+        createChildren(100);
+        List<NodeInfo> owners = listOwners();
+
+        runUnderLoad(() -> {
+            cluster.pauseMachine(0);
+            try {
+                assertThat(describeMailbox(mailbox).node().site()).isNotEqualTo("site-0");
+                assertThat(readOffsets()).isEqualTo(offsets);
+            } finally {
+                cluster.resumeMachine(0);
+            }
+        });
+
+        assertThat(awaitBriefcase(mailbox, "digest")).isEqualTo(expectedDigests);
+        // Later tests expect every shard at its preferred leader.
+        for (int attempt = 0; !listOwners().equals(owners); attempt++) {
+            assertThat(attempt).as("polls until leadership returns").isLessThan(1000);
+            LockSupport.parkNanos(100_000_000);
+        }
+    }
+
+    private List<NodeInfo> listOwners() {
+        return client.listMailboxes(children).join().stream()
+                .map(info -> info.description().node())
+                .toList();
+    }
+
+    private List<Long> readOffsets() {
+        Subscription subscription =
+                client.openSubscription(getChild("retained"), "reader").join();
+        return pollMessages(subscription, 2).stream().map(Message::offset).toList();
+    }
+
+    private void runUnderLoad(Runnable action) {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            CompletableFuture<Void> senders = CompletableFuture.allOf(IntStream.range(0, 4)
+                    .mapToObj(index -> CompletableFuture.runAsync(() -> sendUntilStopped(index), executor))
+                    .toArray(CompletableFuture<?>[]::new));
+            try {
+                while (!senders.isDone() && describeMailbox(mailbox).channelCount() < 4) {
+                    LockSupport.parkNanos(5_000_000);
+                }
+                action.run();
+            } finally {
+                stopped.set(true);
+            }
+            senders.join();
+        }
+    }
+
+    /** Senders with a higher {@code index} pause longer between bursts, and so miss more moves. */
+    private void sendUntilStopped(int index) {
+        SplittableRandom random = new SplittableRandom(index);
+        try (PostriderClient ownClient = connectClient()) {
+            Sender sender = ownClient.openSender().join();
+            int digest = 0;
+            for (int sequence = 1; !stopped.get() || sequence % 20 != 0; sequence++) {
+                int body = random.nextInt(1_000_000);
+                sender.send(mailbox, body);
+                digest = 31 * digest + body + sequence;
+                if (sequence % 20 == 0) {
+                    LockSupport.parkNanos(4_000_000L << (2 * index));
+                }
+            }
+            expectedDigests.put(sender.getName(), digest);
+        }
+    }
+}

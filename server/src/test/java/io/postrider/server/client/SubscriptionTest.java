@@ -1,0 +1,82 @@
+package io.postrider.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.model.ErrorCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionTest extends ClientFixture {
+    @Test
+    void resumesAfterAcknowledgedOffsetAcrossMove() {
+        createMailbox(mailbox);
+        sendMessages(mailbox, "a", "b", "c");
+        Subscription first = client.openSubscription(mailbox, "reader").join();
+        List<Message> messages = pollMessages(first, 3);
+        assertFailsWith(ErrorCode.INVALID_ARGUMENT, first.acknowledge(1000));
+        var _ = first.acknowledge(messages.get(1).offset());
+        first.close().join();
+        client.moveMailbox(selector, getSite(1)).join();
+
+        Subscription second = client.openSubscription(mailbox, "reader").join();
+
+        assertThat(pollMessages(second, 1)).singleElement().satisfies(message -> {
+            assertThat(message.offset()).isEqualTo(messages.get(2).offset());
+            assertThat(message.body().decode()).isEqualTo("c");
+            assertThat(message.sequence()).isEqualTo(3);
+        });
+        assertThat(second.poll(10).join()).isEmpty();
+        second.delete().join();
+        assertThat(describeMailbox(mailbox).subscriptions()).isEmpty();
+        assertFailsWith(ErrorCode.CANCELLED, second.poll(10));
+    }
+
+    @Test
+    void cancelledPollLosesNoMessage() {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        CompletableFuture<List<Message>> poll = subscription.poll(60_000);
+        client.moveMailbox(selector, getSite(2)).join();
+
+        poll.cancel(false);
+        sendMessages(mailbox, 1);
+
+        assertThat(pollMessages(subscription, 1).getFirst().body().decode()).isEqualTo(1);
+    }
+
+    @Test
+    void tailDoesNotConsume() {
+        createMailbox(mailbox);
+        sendMessages(mailbox, 1);
+        Subscription tail = client.openTail(mailbox).join();
+        sendMessages(mailbox, 2);
+
+        assertThat(pollMessages(tail, 1))
+                .map(message -> message.body().decode())
+                .containsExactly(2);
+        tail.close().join();
+
+        assertThat(describeMailbox(mailbox).subscriptions()).isEmpty();
+        client.attachGroup(selector, RECORDER).join();
+        assertThat(awaitBriefcase(mailbox, "recorder")).isEqualTo(List.of(1, 2));
+    }
+
+    @Test
+    void pollFailsWhenMailboxIsDeletedOrClientCloses() {
+        List<String> names = createChildren(2);
+        var polls = names.stream()
+                .map(name -> client.openSubscription(name, "reader").join().poll(60_000))
+                .toList();
+
+        client.deleteMailbox(Selector.of(names.getFirst()), true).join();
+        assertFailsWith(ErrorCode.MAILBOX_NOT_FOUND, polls.getFirst());
+
+        client.close();
+        assertFailsWith(ErrorCode.CANCELLED, polls.getLast());
+        assertFailsWith(ErrorCode.CANCELLED, client.listNodes());
+    }
+}
