@@ -25,7 +25,7 @@ public final class HandlerRuntime {
 
     final Scheduler scheduler;
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
-    EngineFaults faults = EngineFaults.NONE;
+    EngineFaults faults = EngineFaults.NONE; boolean vetoed;
 
     private final Map<ByteBuffer, Run> producers = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
@@ -60,7 +60,10 @@ public final class HandlerRuntime {
         runListeners.add(listener);
     }
 
-    public List<Run> getRuns() {
+    /** Returns whether any controller has refused a request. */
+public boolean hasVetoed() { return vetoed; }
+
+public List<Run> getRuns() {
         return runs;
     }
 

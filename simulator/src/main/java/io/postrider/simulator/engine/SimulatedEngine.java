@@ -1,5 +1,6 @@
 package io.postrider.simulator.engine;
 
+import java.util.Objects;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
@@ -65,7 +66,7 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
             for (Call call : calls) {
                 reasons.add(call.source().contains(call.hook()) ? "the controller refuses " + call.hook() : null);
             }
-            callback.accept(reasons);
+            runtime.vetoed |= reasons.stream().anyMatch(Objects::nonNull); callback.accept(reasons);
         });
     }
 

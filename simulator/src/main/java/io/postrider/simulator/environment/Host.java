@@ -9,7 +9,7 @@ public final class Host {
     long wallClockOffsetMs;
     boolean powered = true;
 
-    private final String name;
+    private final String name; private boolean clockJumped;
 
     Host(int index, String name) {
         this.index = index;
@@ -25,8 +25,9 @@ public final class Host {
     }
 
     public void setWallClockOffsetMs(long offsetMs) {
-        wallClockOffsetMs = offsetMs;
-    }
+        wallClockOffsetMs = offsetMs; clockJumped |= offsetMs != 0; }
+
+public boolean hasClockJumped() { return clockJumped; }
 
     /** A host without power does not even refuse connections. */
     public void setPowered(boolean powered) {

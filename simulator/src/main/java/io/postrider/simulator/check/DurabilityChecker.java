@@ -1,0 +1,48 @@
+package io.postrider.simulator.check;
+
+import java.util.BitSet;
+
+/** The first half of P1: an acknowledged message was synced on two machines, and no later state lacks it. */
+final class DurabilityChecker extends Checker {
+    private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
+
+    private final Int2ObjectOpenHashMap<BitSet> syncedHostsByMessage = new Int2ObjectOpenHashMap<>();
+
+    DurabilityChecker(SimulatedCluster cluster, History history) { super(Property.P1, cluster, history); }
+
+    /** Finds message bodies in the raw bytes, so that the check relies on nothing that the store says. */
+    @Override
+    public void onDiskSynced(Host host, Slice content) {
+        byte[] bytes = content.array();
+        int lastPosition = content.offset() + content.length() - TAG_BYTES;
+        for (int position = content.offset(); position <= lastPosition; position++) {
+            if (bytes[position] == (byte) SentMessage.MARKER && LittleEndian.getLong(bytes, position) == SentMessage.MARKER) {
+                int messageId = LittleEndian.getInt(bytes, position + Long.BYTES);
+                syncedHostsByMessage.computeIfAbsent(messageId, _ -> new BitSet()).set(host.getIndex());
+            }
+        }
+    }
+
+    @Override
+    public void onSendAnswered(SentMessage message) {
+        if (message.outcome == SentMessage.Outcome.ACKNOWLEDGED) {
+            BitSet hosts = syncedHostsByMessage.getOrDefault(message.id, new BitSet());
+            require(hosts.cardinality() >= 2, () -> message + " was acknowledged after fsync on the machines " + hosts);
+        }
+    }
+
+    @Override
+    public void onLeadershipAcquired(ObservedReplica replica, long term) {
+        if (ShardIds.isDataShard(replica.getShardId())) {
+            ShadowShard shadow = history.getShadow(replica.getShardId());
+            require(term < shadow.getAppliedTerm() || replica.getReplica().getStatus().lastLogIndex() >= shadow.getAppliedIndex(),
+                    () -> replica + " leads term " + term + " without the committed entry " + shadow.getAppliedIndex());
+        }
+    }
+
+    @Override
+    public void onMailboxArrived(MailboxHistory mailbox, Mailbox arrived, int shardId) {
+        require(arrived.inbox.getNextOffset() >= mailbox.events.size(),
+                () -> mailbox + " arrived without the events from offset " + arrived.inbox.getNextOffset());
+    }
+}

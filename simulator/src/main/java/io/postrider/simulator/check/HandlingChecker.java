@@ -1,0 +1,116 @@
+package io.postrider.simulator.check;
+
+/**
+ * The second half of P1: each group handles, or visibly skips, every event between its attach and its detach, in order.
+ * A replacement must define the same handlers as the code that it replaces.
+ */
+final class HandlingChecker extends Checker {
+    private static final int MAX_ATTEMPTS = 3;
+
+    private final Map<GroupHistory, Integer> nextOffsets = new LinkedHashMap<>();
+    private final Map<Attempt, Integer> failureCounts = new HashMap<>();
+
+    /** The first message that a mailbox accepted without a consumer, which the next consumer must get. */
+    private final Map<MailboxHistory, Long> retainedOffsets = new HashMap<>();
+
+    private record Attempt(int messageId, String group) {}
+
+    HandlingChecker(SimulatedCluster cluster, History history) { super(Property.P1, cluster, history); }
+
+    @Override
+    void onRunExecuted(Run run) {
+        ReceivedMessage message = run.getInvocation().message();
+        if (message != null && run.hasFailed()) {
+            failureCounts.merge(new Attempt(history.identifyMessage(message.body()).id, run.getInvocation().definition().name()), 1, Integer::sum);
+        }
+    }
+
+    @Override
+    public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
+        if (!hasConsumer(acceptance.mailbox())) { retainedOffsets.putIfAbsent(acceptance.mailbox(), acceptance.record().offset()); }
+    }
+
+    private static boolean hasConsumer(MailboxHistory mailbox) {
+        for (Group group : mailbox.state.groups) {
+            if (!group.isDetaching()) { return true; }
+        }
+        return mailbox.state.subscriptions.stream().anyMatch(subscription -> !subscription.temporary());
+    }
+
+    @Override
+    public void onCommandCommitted(int shardId, long term, Command command) {
+        retainedOffsets.keySet().removeIf(HandlingChecker::hasConsumer);
+    }
+
+    @Override
+    public void onGroupAttached(GroupHistory group) {
+        MailboxHistory mailbox = group.mailbox;
+        long expectedOffset = retainedOffsets.getOrDefault(mailbox, (long) mailbox.events.size());
+        require(group.startOffset == expectedOffset, () -> group + " starts at offset " + group.startOffset + ", expected " + expectedOffset);
+        nextOffsets.put(group, (int) group.startOffset);
+    }
+
+    @Override
+    public void onRunCommitted(GroupHistory group, Run run) {
+        Invocation invocation = run.getInvocation();
+        switch (invocation.handler()) {
+            case MESSAGE -> consumeEvent(group, Handler.MESSAGE, history.identifyMessage(Objects.requireNonNull(invocation.message()).body()));
+            case ARRIVAL, FAILOVER -> consumeEvent(group, invocation.handler(), null);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
+        switch (letter.subject()) {
+            case "onMessage" -> {
+                SentMessage message = history.identifyMessage(letter);
+                int failureCount = failureCounts.getOrDefault(new Attempt(message.id, letter.group()), 0);
+                require(failureCount >= MAX_ATTEMPTS, () -> "group " + letter.group() + " skipped " + message + " after " + failureCount + " failures");
+                consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
+            }
+            case "onArrival" -> consumeEvent(mailbox.getGroup(letter.group()), Handler.ARRIVAL, null);
+            case "onFailover" -> consumeEvent(mailbox.getGroup(letter.group()), Handler.FAILOVER, null);
+            default -> {}
+        }
+    }
+
+    private void consumeEvent(GroupHistory group, Handler kind, @Nullable SentMessage message) {
+        MailboxHistory.AcceptedEvent event = new MailboxHistory.AcceptedEvent(kind, message);
+        int offset = findDueOffset(group);
+        require(offset >= 0 && group.mailbox.events.get(offset).equals(event),
+                () -> group + " consumed " + event + ", expected " + (offset < 0 ? "nothing" : describeEvent(group, offset)));
+        nextOffsets.put(group, offset + 1);
+    }
+
+    /** Returns the offset of the next event that the group must consume, or -1. Expirations have their own checker. */
+    private int findDueOffset(GroupHistory group) {
+        List<MailboxHistory.AcceptedEvent> events = group.mailbox.events;
+        long endOffset = Math.min(events.size(), group.state.getDetachOffset());
+        for (int offset = Objects.requireNonNull(nextOffsets.get(group)); offset < endOffset; offset++) {
+            Handler kind = events.get(offset).kind();
+            if (kind != Handler.TIMER && group.state.definition.code().hasHandler(kind)) { return offset; }
+        }
+        return -1;
+    }
+
+    private static String describeEvent(GroupHistory group, int offset) {
+        return group.mailbox.events.get(offset) + " at offset " + offset;
+    }
+
+    @Override
+    public void onGroupRemoved(GroupHistory group, boolean forced) {
+        int offset = findDueOffset(group);
+        require(forced || offset < 0, () -> group + " was detached before " + describeEvent(group, offset));
+        nextOffsets.remove(group);
+    }
+
+    @Override
+    @Nullable String findUnfinishedWork() {
+        for (GroupHistory group : nextOffsets.keySet()) {
+            int offset = findDueOffset(group);
+            if (offset >= 0 && !group.mailbox.deletedByForce) { return group + " has not handled " + describeEvent(group, offset); }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,73 @@
+package io.postrider.simulator.check;
+
+/** P2: a mailbox accepts each sender's messages once, in order and without gaps, and handlers see what it accepted. */
+final class OrderChecker extends Checker {
+    private final Map<NamedChannel, SentMessage> lastNamedMessages = new HashMap<>();
+    private final Map<OutboxRoute, ArrayDeque<SentMessage>> undeliveredSends = new HashMap<>();
+
+    private record NamedChannel(long mailboxId, String senderName) {}
+
+    private record OutboxRoute(long sourceMailboxId, String destination) {}
+
+    OrderChecker(SimulatedCluster cluster, History history) { super(Property.P2, cluster, history); }
+
+    @Override
+    public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
+        require(message.acceptance == null, () -> message + " was accepted again at offset " + acceptance.record().offset() + " of " + acceptance.mailbox());
+        require(message.mailbox.equals(acceptance.mailbox().name), () -> message + " reached " + acceptance.mailbox());
+        if (message.stream != null) { checkClientOrder(message, message.stream, acceptance); }
+        GroupHistory source = message.origin == null ? null : history.findCommittingGroup(message.origin);
+        if (source != null) {
+            SentMessage expected = getQueue(source.mailbox, message.mailbox).poll();
+            require(expected == message, () -> message + " was accepted, expected " + expected);
+        }
+    }
+
+    private void checkClientOrder(SentMessage message, SendStream stream, SentMessage.Acceptance acceptance) {
+        SentMessage expected = stream.messages.get(stream.acceptedCount);
+        require(expected == message, () -> message + " was accepted before " + expected);
+        SentMessage previous = stream.acceptedCount == 0 ? null : stream.messages.get(stream.acceptedCount - 1);
+        String senderName = stream.sender.name;
+        if (senderName != null) {
+            require(senderName.equals(acceptance.record().sender()), () -> message + " has the sender " + acceptance.record().sender());
+            SentMessage lastOfName = lastNamedMessages.put(new NamedChannel(acceptance.mailbox().id, senderName), message);
+            SentMessage lastOfStream = previous;
+            require(previous == null || previous == lastOfName, () -> message + " follows " + lastOfName + " and not " + lastOfStream);
+            boolean hasExpired = previous == null && acceptance.record().sequence() == 1 && cluster.getSpec().canExpireChannelWithin(history.getNowMs());
+            previous = hasExpired ? null : lastOfName;
+            require(previous == null || !stream.sender.precedesSender(Objects.requireNonNull(previous.stream).sender),
+                    () -> message + " was accepted after its sender was fenced by " + lastOfName);
+        }
+        long expectedSequence = previous == null ? 1 : Objects.requireNonNull(previous.acceptance).record().sequence() + 1;
+        require(acceptance.record().sequence() == expectedSequence,
+                () -> message + " has the sequence " + acceptance.record().sequence() + ", expected " + expectedSequence);
+    }
+
+    @Override
+    void onRunExecuted(Run run) {
+        ReceivedMessage seen = run.getInvocation().message();
+        if (seen != null) {
+            SentMessage message = history.identifyMessage(seen.body());
+            require(message.isAcceptedAs(seen), () -> run + " saw " + seen + ", which is not the record of " + message);
+        }
+    }
+
+    @Override
+    public void onRunCommitted(GroupHistory group, Run run) {
+        for (Effect effect : run.getEffects()) {
+            if (effect instanceof Effect.Send send) { getQueue(group.mailbox, send.mailbox()).add(history.identifyMessage(send.body())); }
+        }
+    }
+
+    @Override
+    public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
+        if (letter.subject().startsWith("send ")) {
+            SentMessage message = history.identifyMessage(letter);
+            getQueue(mailbox, message.mailbox).remove(message);
+        }
+    }
+
+    private ArrayDeque<SentMessage> getQueue(MailboxHistory source, String destination) {
+        return undeliveredSends.computeIfAbsent(new OutboxRoute(source.id, destination), _ -> new ArrayDeque<>());
+    }
+}

@@ -1,0 +1,161 @@
+package io.postrider.simulator.harness;
+
+/** A cluster of production nodes in a simulated environment. Equal seeds and equal calls give equal runs. */
+public final class SimulatedCluster {
+    /** Long enough for an election, a repair and a client's longest backoff, several times over. */
+    public static final long DEFAULT_TIMEOUT_MS = 300_000;
+
+    private static final int SEED_COUNT = 3;
+    private static final int REPLICA_COUNT = 3;
+    private static final long POLL_PERIOD_MS = 50;
+
+    final List<ClusterObserver> observers = new ArrayList<>();
+
+    private final Scheduler scheduler;
+    private final ClusterSpec spec;
+    private final SimulatedNetwork network;
+    private final HandlerRuntime handlers;
+    private final Coverage coverage = new Coverage();
+    private final List<SimulatedMachine> machines = new ArrayList<>();
+    private final List<NodeInfo> seeds = new ArrayList<>();
+    private int clientCount;
+
+    /** Creates the machines without starting them. */
+    public SimulatedCluster(Scheduler scheduler, ClusterSpec spec) {
+        this.scheduler = scheduler;
+        this.spec = spec;
+        network = new SimulatedNetwork(scheduler);
+        handlers = new HandlerRuntime(scheduler);
+        for (int index = 0; index < spec.machineCount(); index++) {
+            NodeInfo info = addMachine().getNodes().getFirst().getInfo();
+            if (index < SEED_COUNT) { seeds.add(new NodeInfo(0, info.host(), info.port(), 1, "", "", "")); }
+        }
+    }
+
+    /** Returns a cluster whose shards all have a leader and three current replicas. */
+    public static SimulatedCluster start(long seed, ClusterSpec spec) {
+        SimulatedCluster cluster = new SimulatedCluster(new Scheduler(seed), spec);
+        cluster.startMachines();
+        cluster.waitUntilReplicated();
+        return cluster;
+    }
+
+    public Scheduler getScheduler() { return scheduler; }
+
+    public ClusterSpec getSpec() { return spec; }
+
+    public SimulatedNetwork getNetwork() { return network; }
+
+    public HandlerRuntime getHandlers() { return handlers; }
+
+    public Coverage getCoverage() { return coverage; }
+
+    public List<SimulatedMachine> getMachines() { return machines; }
+
+    public List<SimulatedNode> getNodes() {
+        return machines.stream().flatMap(machine -> machine.getNodes().stream()).toList();
+    }
+
+    List<NodeInfo> getSeeds() { return seeds; }
+
+    public void addObserver(ClusterObserver observer) { observers.add(observer); }
+
+    /** Adds a machine without starting it. */
+    public SimulatedMachine addMachine() {
+        SimulatedMachine machine = new SimulatedMachine(this, machines.size());
+        machines.add(machine);
+        return machine;
+    }
+
+    public void startMachines() { machines.forEach(SimulatedMachine::start); }
+
+    public SimulatedClient addClient(Role role) {
+        Host host = network.addHost("client-" + clientCount++);
+        SimulatedProcess process = new SimulatedProcess(scheduler, host, host.getName());
+        Endpoint endpoint = new Endpoint(network, process, role, 0);
+        Router router = Router.createForClient(new SimulatedLoop(process), endpoint, seeds);
+        return new SimulatedClient(host, process, endpoint, router, new ClusterClient(router));
+    }
+
+    /** Ends every fault other than the loss of data, and starts the nodes that are down. */
+    public void removeFaults() {
+        network.setFaults(NetworkFaults.NONE);
+        network.healPartitions();
+        machines.forEach(SimulatedMachine::removeFaults);
+    }
+
+    /** Returns the replicas of the running nodes by shard id. */
+    public Map<Integer, List<ObservedReplica>> groupReplicasByShard() {
+        Map<Integer, List<ObservedReplica>> replicas = new TreeMap<>();
+        for (SimulatedNode node : getNodes()) {
+            for (ObservedReplica replica : node.getReplicas()) {
+                replicas.computeIfAbsent(replica.getShardId(), _ -> new ArrayList<>()).add(replica);
+            }
+        }
+        return replicas;
+    }
+
+    /** Returns the running replica that leads {@code shardId} in the highest term. */
+    public @Nullable ObservedReplica findLeader(int shardId) {
+        return findLeader(groupReplicasByShard().getOrDefault(shardId, List.of()));
+    }
+
+    private static @Nullable ObservedReplica findLeader(List<ObservedReplica> replicas) {
+        return replicas.stream().filter(replica -> replica.getLeaderTerm() > 0)
+                .max(Comparator.comparingLong(ObservedReplica::getLeaderTerm)).orElse(null);
+    }
+
+    /** Returns why the cluster is not ready to lose a machine, or null if it is. */
+    public @Nullable String findReplicationGap() {
+        for (SimulatedNode node : getNodes()) {
+            if (!node.isRunning() || !node.getRuntime().isServing()) {
+                return node + (node.isRunning() ? " waits: " + node.getRuntime().getWaitReason() : " is down");
+            }
+        }
+        for (List<ObservedReplica> replicas : groupReplicasByShard().values()) {
+            if (!isFullyReplicated(replicas)) { return "shard " + replicas.getFirst().getShardId() + " lacks a leader or a current replica"; }
+        }
+        return null;
+    }
+
+    private static boolean isFullyReplicated(List<ObservedReplica> replicas) {
+        ObservedReplica leader = findLeader(replicas);
+        if (leader == null) { return false; }
+        Set<SimulatedMachine> currentMachines = new HashSet<>(List.of(leader.getNode().getMachine()));
+        ReplicaStatus leaderStatus = leader.getReplica().getStatus();
+        for (ObservedReplica replica : replicas) {
+            long nodeId = replica.getNode().getInfo().id();
+            ReplicaStatus status = replica.getReplica().getStatus();
+            if (status.role() == ReplicaStatus.ReplicaRole.FOLLOWER && status.term() == leaderStatus.term()
+                    && leader.getReplica().getMembership().voters().stream().anyMatch(voter -> voter.id() == nodeId)
+                    && leaderStatus.followers().stream().anyMatch(follower -> follower.node().id() == nodeId && follower.isCaughtUp())) {
+                currentMachines.add(replica.getNode().getMachine());
+            }
+        }
+        return currentMachines.size() >= Math.max(REPLICA_COUNT, leader.getReplica().getMembership().voters().size());
+    }
+
+    public void waitUntilReplicated() { waitUntilNoProblem(Property.LIVENESS, this::findReplicationGap); }
+
+    /** Runs until {@code problem}, which is polled, returns null. Otherwise reports its last value as a violation. */
+    public void waitUntilNoProblem(Property property, Supplier<@Nullable String> problem) {
+        long deadlineMs = scheduler.getNowMs() + DEFAULT_TIMEOUT_MS;
+        for (String current = problem.get(); current != null; current = problem.get()) {
+            if (scheduler.getNowMs() > deadlineMs) { throw new Violation(property, current); }
+            scheduler.runFor(POLL_PERIOD_MS);
+        }
+    }
+
+    /** Runs until {@code condition}, which is evaluated after every event, holds. */
+    public void waitUntil(String description, BooleanSupplier condition) {
+        if (!scheduler.runUntil(condition, DEFAULT_TIMEOUT_MS)) {
+            throw new Violation(Property.LIVENESS, "timed out waiting until " + description);
+        }
+    }
+
+    /** Runs until {@code future} completes, and returns the result of its {@code join}. */
+    public <T> T await(CompletableFuture<T> future) {
+        waitUntil("a call returns", future::isDone);
+        return future.join();
+    }
+}

@@ -1,0 +1,112 @@
+package io.postrider.simulator.harness;
+
+/** A failure domain: a host and its nodes. */
+public final class SimulatedMachine {
+    public static final long NORMAL_DISK_LATENCY_NANOS = 2 * Scheduler.NANOS_PER_MS;
+
+    private static final int FIRST_PORT = 7000;
+
+    private final SimulatedCluster cluster;
+    private final Host host;
+    private final int index;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private long maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
+    private int createdNodeCount;
+    private int remainingCrashPoints;
+    private Runnable crash = () -> {};
+
+    SimulatedMachine(SimulatedCluster cluster, int index) {
+        this.cluster = cluster;
+        this.index = index;
+        host = cluster.getNetwork().addHost("machine-" + index);
+        installEmptyDisk();
+    }
+
+    public Host getHost() { return host; }
+
+    public String getName() { return host.getName(); }
+
+    public String getSite() { return "site-" + (index % cluster.getSpec().siteCount()); }
+
+    /** Returns no node after {@link #destroy}. */
+    public List<SimulatedNode> getNodes() { return nodes; }
+
+    long getMaxDiskLatencyNanos() { return maxDiskLatencyNanos; }
+
+    public void setMaxDiskLatencyNanos(long latencyNanos) { maxDiskLatencyNanos = latencyNanos; }
+
+    /** Starts the nodes that are not running. */
+    public void start() { nodes.forEach(SimulatedNode::start); }
+
+    public void kill() { nodes.forEach(SimulatedNode::kill); }
+
+    public void pause() { nodes.forEach(SimulatedNode::pause); }
+
+    public void resume() { nodes.forEach(SimulatedNode::resume); }
+
+    /** Stops all nodes without closing their connections, and loses a random part of their unsynced writes. */
+    public void cutPower() {
+        host.setPowered(false);
+        for (SimulatedNode node : nodes) {
+            node.kill();
+            node.getDisks().replaceAll(SimulatedDisk::copyAfterPowerLoss);
+        }
+    }
+
+    /** Loses the machine with its disk. */
+    public void destroy() {
+        cutPower();
+        nodes.clear();
+    }
+
+    /** Replaces the nodes with new, stopped ones at the same addresses. */
+    public void installEmptyDisk() {
+        destroy();
+        ClusterSpec spec = cluster.getSpec();
+        for (int nodeIndex = 0; nodeIndex < spec.nodesPerMachine(); nodeIndex++) {
+            long nodeId = cluster.getScheduler().getRandom().nextLong(1, 1L << 48);
+            NodeInfo info = new NodeInfo(nodeId, getName(), FIRST_PORT + nodeIndex, spec.loopCount(), "region-0", getSite(), getName());
+            nodes.add(new SimulatedNode(cluster, this, info, "m" + index + ".n" + createdNodeCount++));
+        }
+    }
+
+    /** Copies the disks now. The returned task cuts the power and puts the copies back. */
+    public Runnable captureDiskImage() {
+        Map<SimulatedNode, List<SimulatedDisk>> images = new LinkedHashMap<>();
+        nodes.forEach(node -> images.put(node, node.getDisks().stream().map(SimulatedDisk::copyAfterPowerLoss).toList()));
+        return () -> {
+            cutPower();
+            images.forEach((node, disks) -> {
+                disks.forEach(SimulatedDisk::removeFaults);
+                Collections.copy(node.getDisks(), disks);
+            });
+        };
+    }
+
+    public List<SimulatedDisk> getDisks() {
+        return nodes.stream().flatMap(node -> node.getDisks().stream()).toList();
+    }
+
+    /** Runs {@code task} in the middle of a disk task, after {@code operationCount} further disk operations. */
+    public void runAtCrashPoint(int operationCount, Runnable task) {
+        remainingCrashPoints = operationCount;
+        crash = task;
+    }
+
+    void passCrashPoint() {
+        if (remainingCrashPoints > 0 && --remainingCrashPoints == 0) { crash.run(); }
+    }
+
+    /** Ends every fault of this machine other than the loss of data. */
+    public void removeFaults() {
+        remainingCrashPoints = 0;
+        maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
+        host.setWallClockOffsetMs(0);
+        getDisks().forEach(SimulatedDisk::removeFaults);
+        resume();
+        start();
+    }
+
+    @Override
+    public String toString() { return getName(); }
+}

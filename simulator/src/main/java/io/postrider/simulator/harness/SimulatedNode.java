@@ -1,0 +1,132 @@
+package io.postrider.simulator.harness;
+
+/** A node's identity and disks, and the process that currently runs its {@link NodeRuntime}. */
+public final class SimulatedNode {
+    private final SimulatedCluster cluster;
+    private final SimulatedMachine machine;
+    private final NodeInfo info;
+    private final String label;
+    private final List<ObservedReplica> replicas = new ArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final List<SimulatedEngine> engines = new ArrayList<>();
+    private final List<SimulatedDisk> disks = new ArrayList<>();
+    private @Nullable SimulatedProcess process;
+    private @Nullable NodeRuntime runtime;
+    private SimulatedPages pages;
+
+    SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, NodeInfo info, String label) {
+        this.cluster = cluster;
+        this.machine = machine;
+        this.info = info;
+        this.label = label;
+        pages = new SimulatedPages(cluster.getSpec().pageBytes());
+        for (int loopIndex = 0; loopIndex < info.loopCount(); loopIndex++) {
+            disks.add(new SimulatedDisk(cluster.getScheduler()));
+        }
+    }
+
+    public NodeInfo getInfo() { return info; }
+
+    public SimulatedCluster getCluster() { return cluster; }
+
+    public SimulatedMachine getMachine() { return machine; }
+
+    public NodeRuntime getRuntime() { return Objects.requireNonNull(runtime, "the node is not running"); }
+
+    public boolean isRunning() { return process != null; }
+
+    public boolean isPaused() { return process != null && process.isPaused(); }
+
+    /** Returns the directories of the event loops. While the node is stopped, a caller may replace them. */
+    public List<SimulatedDisk> getDisks() { return disks; }
+
+    public List<SimulatedEngine> getEngines() { return engines; }
+
+    public SimulatedPages getPages() { return pages; }
+
+    public List<ObservedReplica> getReplicas() {
+        replicas.removeIf(ObservedReplica::isClosed);
+        return replicas;
+    }
+
+    /** Starts a process on the node's disks, unless one is running. */
+    public void start() {
+        if (process != null) { return; }
+        cluster.getScheduler().trace(() -> "starting " + this + " as " + info.getName());
+        machine.getHost().setPowered(true);
+        SimulatedProcess started = new SimulatedProcess(cluster.getScheduler(), machine.getHost(), label);
+        process = started;
+        ClusterSpec spec = cluster.getSpec();
+        pages = new SimulatedPages(spec.pageBytes());
+        List<LoopEnvironment> loops = disks.stream().map(disk -> createLoop(started, disk)).toList();
+        cluster.getNetwork().listen(info, List.copyOf(endpoints));
+        NodeConfig config = new NodeConfig(info, new ProcessInfo(1, label, ""), cluster.getSeeds(), FailureDomain.MACHINE,
+                new RequestValidator(spec.limits(), false), spec.settings());
+        runtime = new NodeRuntime(config, loops, new ServiceFactory() {
+            @Override
+            public ShardService decorateService(int shardId, ShardService service) {
+                ObservedReplica replica = new ObservedReplica(SimulatedNode.this, started, shardId, service);
+                if (started.isAlive()) { replicas.add(replica); }
+                return replica;
+            }
+        });
+        runtime.start();
+    }
+
+    private LoopEnvironment createLoop(SimulatedProcess owner, SimulatedDisk disk) {
+        SimulatedLoop loop = new SimulatedLoop(owner);
+        Endpoint endpoint = new Endpoint(cluster.getNetwork(), owner, Role.NODE, info.id());
+        SimulatedEngine engine = new SimulatedEngine(cluster.getHandlers(), loop, info);
+        endpoints.add(endpoint);
+        engines.add(engine);
+        disk.setObserver(new SimulatedDisk.Observer() {
+            @Override
+            public void onCrashPoint() {
+                if (owner.isAlive()) { machine.passCrashPoint(); }
+            }
+
+            @Override
+            public void onSynced(Slice content) {
+                if (owner.isAlive()) { cluster.observers.forEach(observer -> observer.onDiskSynced(machine.getHost(), content)); }
+            }
+        });
+        return new LoopEnvironment(loop, endpoint, disk, new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos),
+                new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos), engine, engine, pages);
+    }
+
+    /** Ends the process as SIGKILL does: its connections close, and its unsynced writes stay in the page cache. */
+    public void kill() {
+        if (process == null) { return; }
+        cluster.getScheduler().trace(() -> "killing " + this);
+        process.kill();
+        process = null;
+        runtime = null;
+        endpoints.forEach(Endpoint::closeConnections);
+        endpoints.clear();
+        engines.clear();
+        replicas.clear();
+        disks.replaceAll(SimulatedDisk::copyAfterProcessCrash);
+    }
+
+    /** Ends the process as SIGTERM does, after it has handed over its leaderships. */
+    public void terminate(Runnable onExit) {
+        SimulatedProcess terminating = process;
+        getRuntime().handOver(() -> {
+            if (process == terminating) {
+                kill();
+                onExit.run();
+            }
+        });
+    }
+
+    public void pause() {
+        if (process != null) { process.pause(); }
+    }
+
+    public void resume() {
+        if (process != null) { process.resume(); }
+    }
+
+    @Override
+    public String toString() { return label; }
+}

@@ -1,0 +1,32 @@
+package io.postrider.simulator.history;
+
+/** The committed runs of one attachment of a group. */
+public final class GroupHistory {
+    public final MailboxHistory mailbox;
+    public final String name;
+    public final long startOffset;
+    public final List<Run> runs = new ArrayList<>();
+
+    /** The committed state on the shard that owns the mailbox or owned it last. */
+    public Group state;
+
+    public boolean removed;
+
+    long version = -1;
+
+    GroupHistory(MailboxHistory mailbox, Group state) {
+        this.mailbox = mailbox;
+        this.state = state;
+        name = state.getName();
+        startOffset = state.cursor;
+    }
+
+    public @Nullable Run getLastRun() { return runs.isEmpty() ? null : runs.getLast(); }
+
+    public long countRuns(Handler handler) {
+        return runs.stream().filter(run -> run.getInvocation().handler() == handler).count();
+    }
+
+    @Override
+    public String toString() { return "group " + name + " of " + mailbox; }
+}

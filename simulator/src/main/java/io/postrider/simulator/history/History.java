@@ -1,0 +1,94 @@
+package io.postrider.simulator.history;
+
+/** What clients and handlers sent, and what the cluster committed. */
+public final class History {
+    public final List<SentMessage> messages = new ArrayList<>();
+    public final List<SenderHistory> senders = new ArrayList<>();
+    public final Map<Long, MailboxHistory> mailboxes = new LinkedHashMap<>();
+
+    final Scheduler scheduler;
+    final HandlerRuntime handlers;
+
+    private final Map<Integer, ShadowShard> shadows = new TreeMap<>();
+    private final Int2ObjectOpenHashMap<GroupHistory> groupsByCommittedRun = new Int2ObjectOpenHashMap<>();
+    private final List<HistoryListener> listeners = new ArrayList<>();
+
+    public History(SimulatedCluster cluster) {
+        scheduler = cluster.getScheduler();
+        handlers = cluster.getHandlers();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
+                if (ShardIds.isDataShard(replica.getShardId())) { getShadow(replica.getShardId()).applyEntry(index, term, entry); }
+            }
+        });
+    }
+
+    public void addListener(HistoryListener listener) { listeners.add(listener); }
+
+    void publish(Consumer<HistoryListener> fact) {
+        for (int index = 0; index < listeners.size(); index++) { fact.accept(listeners.get(index)); }
+    }
+
+    public long getNowMs() { return scheduler.getNowMs(); }
+
+    public ShadowShard getShadow(int shardId) { return shadows.computeIfAbsent(shardId, _ -> new ShadowShard(this, shardId)); }
+
+    public Collection<ShadowShard> getShadows() { return shadows.values(); }
+
+    /** Begins to open a sender, named unless {@code name} is null. */
+    public SenderHistory openSender(SimulatedClient client, @Nullable String name) {
+        senders.add(new SenderHistory(this, client, name));
+        return senders.getLast();
+    }
+
+    /** Makes {@code run} send a new message. */
+    public SentMessage emitMessage(Run run, String mailbox, int paddingBytes) {
+        SentMessage message = createMessage(mailbox, paddingBytes, null, run);
+        run.emitEffect(new Effect.Send(mailbox, message.body.clone()));
+        return message;
+    }
+
+    SentMessage createMessage(String mailbox, int paddingBytes, @Nullable SendStream stream, @Nullable Run origin) {
+        messages.add(new SentMessage(messages.size(), mailbox, paddingBytes, stream, origin));
+        return messages.getLast();
+    }
+
+    /** Returns the message that has exactly this body. */
+    public SentMessage identifyMessage(byte[] body) {
+        int id = SentMessage.readId(body);
+        if (id < 0 || id >= messages.size() || !Arrays.equals(messages.get(id).body, body)) {
+            throw new Violation(Property.P1, "nobody sent the body " + HexFormat.of().formatHex(body));
+        }
+        return messages.get(id);
+    }
+
+    /** Returns the message of a dead letter that has one. */
+    public SentMessage identifyMessage(DeadLetter letter) {
+        ByteReader record = new ByteReader(Objects.requireNonNull(letter.record()));
+        return identifyMessage(ReceivedMessage.readMessage(record, letter.error().offset()).body());
+    }
+
+    /** Returns the mailbox that has {@code name} now. */
+    public @Nullable MailboxHistory findMailbox(String name) {
+        for (MailboxHistory mailbox : mailboxes.values()) {
+            if (mailbox.phase != MailboxHistory.Phase.DELETED && mailbox.name.equals(name)) { return mailbox; }
+        }
+        return null;
+    }
+
+    /** Returns the mailbox that a call which starts now must find under {@code name}, unless it is deleted meanwhile. */
+    public @Nullable MailboxHistory findConfirmedMailbox(String name) {
+        MailboxHistory mailbox = findMailbox(name);
+        return mailbox != null && mailbox.confirmed ? mailbox : null;
+    }
+
+    /** Returns null if {@code run} is not committed. */
+    public @Nullable GroupHistory findCommittingGroup(Run run) { return groupsByCommittedRun.get(run.getId()); }
+
+    void recordCommit(GroupHistory group, Run run) {
+        groupsByCommittedRun.put(run.getId(), group);
+        publish(listener -> listener.onRunCommitted(group, run));
+        group.runs.add(run);
+    }
+}

@@ -1,0 +1,36 @@
+package io.postrider.simulator.history;
+
+/**
+ * Receives each fact as it becomes true. A state change is true once any replica is about to apply its log entry. A
+ * checker throws a {@code Violation} at the first fact that contradicts its property.
+ */
+public interface HistoryListener {
+    /** Runs before the command changes the history. */
+    default void onCommandCommitted(int shardId, long term, Command command) {}
+
+    /** {@code mailbox} still describes the state before {@code arrived} began to serve on {@code shardId}. */
+    default void onMailboxArrived(MailboxHistory mailbox, Mailbox arrived, int shardId) {}
+
+    default void onMailboxCreated(MailboxHistory mailbox) {}
+
+    default void onMailboxDeleted(MailboxHistory mailbox) {}
+
+    /** {@code message} still describes the state before this acceptance. */
+    default void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {}
+
+    /** The client learned the outcome of {@code message}. */
+    default void onSendAnswered(SentMessage message) {}
+
+    default void onStreamFailed(SendStream stream, Failure failure) {}
+
+    default void onGroupAttached(GroupHistory group) {}
+
+    default void onGroupRemoved(GroupHistory group, boolean forced) {}
+
+    /** The stored briefcase now descends from {@code run}, which is not yet among the runs of {@code group}. */
+    default void onRunCommitted(GroupHistory group, Run run) {}
+
+    default void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {}
+
+    default void onLogLine(MailboxHistory mailbox, LogLine line) {}
+}

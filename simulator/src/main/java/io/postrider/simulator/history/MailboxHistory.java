@@ -1,0 +1,54 @@
+package io.postrider.simulator.history;
+
+import java.util.ArrayList;
+import io.postrider.protocol.model.Handler;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+/** Everything that was committed for one mailbox id. */
+public final class MailboxHistory {
+    public final long id;
+    public final String name;
+
+    /** The events by offset, including those that the mailbox has released. */
+    public final List<AcceptedEvent> events = new ArrayList<>();
+
+    public final Map<Integer, GroupHistory> groups = new TreeMap<>();
+
+    /** The committed state on the shard that owns the mailbox or owned it last. */
+    public Mailbox state;
+
+    public int shardId;
+    public Phase phase = Phase.SERVED;
+
+    /** Whether somebody has found the mailbox by name, after which the directory must list it. */
+    public boolean confirmed;
+
+    /** Whether a deletion was forced, which may discard messages and effects. */
+    public boolean deletedByForce;
+
+    long lastDeadLetterId;
+    long lastLogId;
+
+    /** Where a mailbox is in its life. */
+    public enum Phase { SERVED, DEPARTED, DELETED }
+
+    /** {@code message} is null unless the kind is {@code MESSAGE}. */
+    public record AcceptedEvent(Handler kind, @Nullable SentMessage message) {}
+
+    MailboxHistory(Mailbox state, int shardId) {
+        this.state = state;
+        this.shardId = shardId;
+        id = state.id;
+        name = state.name;
+    }
+
+    /** Returns the group that is attached under {@code groupName} now. */
+public GroupHistory getGroup(String groupName) { return groups.values().stream().filter(group -> !group.removed && group.name.equals(groupName)).findFirst().orElseThrow(); }
+
+public boolean isDeletionStarted() { return phase == Phase.DELETED || state.deleting; }
+
+    @Override
+    public String toString() { return "mailbox " + name + " (id " + id + ")"; }
+}

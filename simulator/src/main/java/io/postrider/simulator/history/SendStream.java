@@ -1,0 +1,72 @@
+package io.postrider.simulator.history;
+
+/** The messages of one client sender to one mailbox, sent through the production sender. */
+public final class SendStream implements ClusterAccess.ChannelListener {
+    public final SenderHistory sender;
+    public final String mailbox;
+    public final List<SentMessage> messages = new ArrayList<>();
+
+    /** The mailbox that certainly had the name when the stream opened. */
+    public final @Nullable MailboxHistory expectedMailbox;
+
+    public final long openedAtMs;
+
+    /** The number of messages that the mailbox has accepted. */
+    public int acceptedCount;
+
+    private final History history;
+    private final SendChannel channel;
+    private int answeredCount;
+    private @Nullable Failure failure;
+
+    SendStream(History history, SenderHistory sender, SenderSession session, String mailbox) {
+        this.history = history;
+        this.sender = sender;
+        this.mailbox = mailbox;
+        expectedMailbox = history.findConfirmedMailbox(mailbox);
+        openedAtMs = history.getNowMs();
+        channel = session.openChannel(mailbox, this);
+    }
+
+    public SentMessage sendMessage(int paddingBytes) {
+        SentMessage message = history.createMessage(mailbox, paddingBytes, this, null);
+        messages.add(message);
+        channel.send(message.body.clone());
+        return message;
+    }
+
+    public int getUnansweredCount() { return messages.size() - answeredCount; }
+
+    public @Nullable Failure getFailure() { return failure; }
+
+    /** A named sender continues an earlier numbering, so the accepted records tell which messages a number covers. */
+    @Override
+    public void onAcknowledged(long sequence) {
+        history.scheduler.trace(() -> this + " to " + mailbox + " acknowledged up to " + sequence);
+        while (answeredCount < messages.size() && (answeredCount == 0 || getSequence(answeredCount - 1) < sequence)) {
+            SentMessage message = messages.get(answeredCount++);
+            message.outcome = SentMessage.Outcome.ACKNOWLEDGED;
+            history.publish(listener -> listener.onSendAnswered(message));
+        }
+    }
+
+    private long getSequence(int index) {
+        SentMessage.Acceptance first = messages.getFirst().acceptance;
+        return (first == null ? 1 : first.record().sequence()) + index;
+    }
+
+    @Override
+    public void onFailed(Failure cause, boolean inDoubt) {
+        history.scheduler.trace(() -> this + " to " + mailbox + " failed: " + cause + ", inDoubt " + inDoubt);
+        failure = cause;
+        history.publish(listener -> listener.onStreamFailed(this, cause));
+        while (answeredCount < messages.size()) {
+            SentMessage message = messages.get(answeredCount++);
+            message.outcome = inDoubt ? SentMessage.Outcome.IN_DOUBT : SentMessage.Outcome.REFUSED;
+            history.publish(listener -> listener.onSendAnswered(message));
+        }
+    }
+
+    @Override
+    public String toString() { return sender.toString(); }
+}

@@ -1,0 +1,48 @@
+package io.postrider.simulator.history;
+
+/** One instance of a client's sender. */
+public final class SenderHistory {
+    public final SimulatedClient client;
+
+    /** Null for an unnamed sender. */
+    public final @Nullable String name;
+
+    public final List<SendStream> streams = new ArrayList<>();
+
+    private final History history;
+    private final long openStartTime;
+    private long openEndTime = Long.MAX_VALUE;
+    private @Nullable SenderSession session;
+
+    SenderHistory(History history, SimulatedClient client, @Nullable String name) {
+        this.history = history;
+        this.client = client;
+        this.name = name;
+        openStartTime = history.scheduler.getNowNanos();
+        SenderSession.open(client.router(), name, "site-0", opened -> {
+            session = opened;
+            openEndTime = history.scheduler.getNowNanos();
+        });
+    }
+
+    public boolean isOpen() { return session != null; }
+
+    public SenderSession getSession() { return Objects.requireNonNull(session, "the sender is not open yet"); }
+
+    /** Returns the stream to {@code mailbox}, and opens a new one if there is none or it has failed. */
+    public SendStream getStream(String mailbox) {
+        for (SendStream stream : streams) {
+            if (stream.mailbox.equals(mailbox) && stream.getFailure() == null) { return stream; }
+        }
+        streams.add(new SendStream(history, this, getSession(), mailbox));
+        return streams.getLast();
+    }
+
+    /** Returns whether this instance was open before {@code other} began to open. */
+    public boolean precedesSender(SenderHistory other) { return openEndTime < other.openStartTime; }
+
+    @Override
+    public String toString() {
+        return "sender " + history.senders.indexOf(this) + (name == null ? "" : " '" + name + "'") + " on " + client.process();
+    }
+}

@@ -1,0 +1,51 @@
+package io.postrider.simulator.history;
+
+/** One message and what happened to it. Its body contains its id, so that it can be recognized anywhere. */
+public final class SentMessage {
+    /** Precedes the id in a body. It is unlikely to occur by chance in a log segment. */
+    public static final long MARKER = 0x9d3c_71e5_a4b8_c6f7L;
+
+    public final int id;
+    public final String mailbox;
+    public final byte[] body;
+
+    /** The client's stream; null for the message of a handler. */
+    public final @Nullable SendStream stream;
+
+    /** The run that emitted the message; null for the message of a client. */
+    public final @Nullable Run origin;
+
+    /** Null until a mailbox has accepted the message. */
+    public @Nullable Acceptance acceptance;
+
+    public Outcome outcome = Outcome.PENDING;
+
+    /** What the sender was told. */
+    public enum Outcome { PENDING, ACKNOWLEDGED, REFUSED, IN_DOUBT }
+
+    /** The mailbox that accepted a message, and the record that it stored. */
+    public record Acceptance(MailboxHistory mailbox, ReceivedMessage record) {}
+
+    SentMessage(int id, String mailbox, int paddingBytes, @Nullable SendStream stream, @Nullable Run origin) {
+        this.id = id;
+        this.mailbox = mailbox;
+        this.stream = stream;
+        this.origin = origin;
+        byte[] content = new byte[paddingBytes + Long.BYTES + Integer.BYTES];
+        Arrays.fill(content, (byte) id);
+        LittleEndian.putLong(content, paddingBytes, MARKER);
+        LittleEndian.putInt(content, paddingBytes + Long.BYTES, id);
+        body = Values.encode(content);
+    }
+
+    /** Returns the id in {@code body}, or -1 if it is too short to have one. */
+    static int readId(byte[] body) {
+        return body.length < Integer.BYTES ? -1 : LittleEndian.getInt(body, body.length - Integer.BYTES);
+    }
+
+    @Override
+    public String toString() {
+        return "message " + id + " from " + (origin == null ? stream : origin) + " to " + mailbox
+                + (acceptance == null ? "" : " (offset " + acceptance.record().offset() + ")");
+    }
+}

@@ -1,0 +1,165 @@
+package io.postrider.simulator.history;
+
+import java.util.ArrayDeque;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
+import java.util.List;
+import io.postrider.protocol.model.LogLine;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedPages;
+import io.postrider.protocol.codec.Slice;
+/**
+ * An additional replica of a data shard that never fails and never restores a snapshot. It applies each entry when the
+ * first real replica does, and turns the changes of its state into the facts of the {@link History}.
+ */
+public final class ShadowShard implements ShardListener {
+    private static final int PAGE_BYTES = 4096;
+
+    private final History history;
+    private final ShardState state;
+    private final CommandApplier applier;
+    private long appliedIndex; private long appliedTerm;
+    private @Nullable Operation currentOperation;
+
+    ShadowShard(History history, int shardId) {
+        this.history = history;
+        state = createEmptyState(shardId);
+        state.listener = this;
+        applier = new CommandApplier(state);
+    }
+
+    public static ShardState createEmptyState(int shardId) {
+        return new ShardState(shardId, new MessageStore(new SimulatedPages(PAGE_BYTES)));
+    }
+
+    public ShardState getState() { return state; }
+
+    public long getAppliedIndex() { return appliedIndex; }
+
+    public long getAppliedTerm() { return appliedTerm; }
+
+void applyEntry(long index, long term, Slice bytes) {
+        if (index <= appliedIndex) { return; }
+        appliedIndex = index; appliedTerm = term;
+        LogEntry entry = LogEntry.CODEC.decode(Slice.of(bytes.copyBytes()));
+        for (Command command : entry.commands()) {
+            history.scheduler.trace(() -> "shard " + state.shardId + " commits " + index + " in term " + term + ": " + command);
+            history.publish(listener -> listener.onCommandCommitted(state.shardId, term, command));
+            currentOperation = command instanceof Command.ApplyOperation apply ? apply.group().operation() : null;
+            applier.applyEntry(new LogEntry(entry.term(), entry.timeMs(), List.of(command)), term, List.of());
+        }
+    }
+
+    @Override
+    public void onMailboxAdded(Mailbox added) {
+        MailboxHistory known = history.mailboxes.get(added.id);
+        if (known == null) {
+            MailboxHistory created = new MailboxHistory(added, state.shardId);
+            history.publish(listener -> listener.onMailboxCreated(created));
+            history.mailboxes.put(added.id, created);
+        } else {
+            history.publish(listener -> listener.onMailboxArrived(known, added, state.shardId));
+            known.state = added;
+            known.shardId = state.shardId;
+            known.phase = MailboxHistory.Phase.SERVED;
+        }
+        onMailboxChanged(added);
+    }
+
+    @Override
+    public void onMessagesAccepted(Mailbox mailbox, int messageCount) { recordEvents(mailbox); }
+
+    @Override
+    public void onMailboxChanged(Mailbox mailbox) {
+        recordEvents(mailbox);
+        for (Group group : mailbox.groups) { recordRuns(group); }
+        recordDiagnostics(mailbox);
+    }
+
+    @Override
+    public void onGroupRemoved(Group removed) {
+        GroupHistory group = recordRuns(removed);
+        recordDiagnostics(removed.mailbox);
+        group.removed = true;
+        boolean forced = currentOperation instanceof Operation.DetachGroup detach && detach.force();
+        history.publish(listener -> listener.onGroupRemoved(group, forced));
+    }
+
+    @Override
+    public void onMailboxRemoved(Mailbox removed) {
+        recordDiagnostics(removed);
+        MailboxHistory mailbox = getHistory(removed);
+        if (state.deletions.containsKey(removed.id)) {
+            mailbox.phase = MailboxHistory.Phase.DELETED;
+            mailbox.deletedByForce = currentOperation instanceof Operation.Delete delete && delete.force();
+            history.publish(listener -> listener.onMailboxDeleted(mailbox));
+        } else {
+            mailbox.phase = MailboxHistory.Phase.DEPARTED;
+        }
+    }
+
+    private MailboxHistory getHistory(Mailbox mailbox) { return Objects.requireNonNull(history.mailboxes.get(mailbox.id)); }
+
+    private void recordEvents(Mailbox changed) {
+        MailboxHistory mailbox = getHistory(changed);
+        for (long offset = mailbox.events.size(); offset < changed.inbox.getNextOffset(); offset++) {
+            ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(changed.inbox.readRecord(offset)), offset);
+            if (record == null) {
+                mailbox.events.add(new MailboxHistory.AcceptedEvent(changed.inbox.readEvent(offset).kind(), null));
+                continue;
+            }
+            SentMessage message = history.identifyMessage(record.body());
+            SentMessage.Acceptance acceptance = new SentMessage.Acceptance(mailbox, record);
+            history.publish(listener -> listener.onMessageAccepted(message, acceptance));
+            if (message.stream != null) { message.stream.acceptedCount++; }
+            message.acceptance = acceptance;
+            mailbox.confirmed = true;
+            mailbox.events.add(new MailboxHistory.AcceptedEvent(Handler.MESSAGE, message));
+            history.scheduler.trace(() -> "accepted " + message);
+        }
+    }
+
+    private GroupHistory recordRuns(Group changed) {
+        MailboxHistory mailbox = getHistory(changed.mailbox);
+        GroupHistory group = mailbox.groups.get(changed.id);
+        if (group == null) {
+            GroupHistory attached = new GroupHistory(mailbox, changed);
+            history.publish(listener -> listener.onGroupAttached(attached));
+            mailbox.groups.put(changed.id, attached);
+            group = attached;
+        }
+        boolean isUnchanged = group.state == changed && group.version == changed.version;
+        group.state = changed;
+        group.version = changed.version;
+        if (!isUnchanged && changed.briefcase != null) {
+            ArrayDeque<Run> newRuns = new ArrayDeque<>();
+            for (Run run = history.handlers.findProducer(changed.briefcase.read()); run != null && run != group.getLastRun(); run = run.getParent()) {
+                newRuns.addFirst(run);
+            }
+            for (Run run : newRuns) { history.recordCommit(group, run); }
+        }
+        return group;
+    }
+
+    private void recordDiagnostics(Mailbox changed) {
+        if (changed.diagnostics == null) { return; }
+        MailboxHistory mailbox = getHistory(changed);
+        for (DeadLetter letter : changed.diagnostics.getDeadLetters()) {
+            if (letter.id() > mailbox.lastDeadLetterId) {
+                mailbox.lastDeadLetterId = letter.id();
+                history.publish(listener -> listener.onDeadLetter(mailbox, letter));
+            }
+        }
+        for (LogLine line : changed.diagnostics.getLogLines()) {
+            if (line.id() > mailbox.lastLogId) {
+                mailbox.lastLogId = line.id();
+                history.publish(listener -> listener.onLogLine(mailbox, line));
+            }
+        }
+    }
+}
