@@ -1,0 +1,67 @@
+package io.postrider.simulator.workload;
+
+/** Defines groups with unique code, by which it recognizes a request that takes effect twice or without a commit. */
+final class GroupFactory implements HistoryListener {
+    static final List<String> NAMES = List.of("first", "second", "messages", "timers");
+
+    private static final int REQUEST_RETENTION_SWEEPS = 15;
+
+    private final SimulatedCluster cluster;
+    private final History history;
+    private final List<Origin> origins = new ArrayList<>();
+
+    /** {@code run} is null for the request of a client. */
+    private record Origin(@Nullable Run run, boolean isCreation, long timeMs, List<MailboxHistory> attachedTo) {}
+
+    GroupFactory(SimulatedCluster cluster, History history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    GroupSpec defineGroup(String name, @Nullable Run run, boolean isCreation) {
+        int handlerMask = switch (name) {
+            case "messages" -> Handler.MESSAGE.getMask();
+            case "timers" -> Handler.ATTACH.getMask() | Handler.TIMER.getMask() | Handler.ARRIVAL.getMask();
+            default -> HandlerRuntime.ALL_HANDLERS;
+        };
+        origins.add(new Origin(run, isCreation, history.getNowMs(), new ArrayList<>()));
+        GroupSpec.ErrorPolicy onError = cluster.getScheduler().drawElement(List.of(GroupSpec.ErrorPolicy.values()));
+        return HandlerRuntime.defineGroup(name, Integer.toString(origins.size() - 1), handlerMask, onError);
+    }
+
+    MailboxSpec defineMailbox(String name, @Nullable Run run) {
+        List<GroupSpec> groups = new ArrayList<>();
+        for (String group : NAMES) {
+            if (cluster.getScheduler().drawChance(0.4)) { groups.add(defineGroup(group, run, true)); }
+        }
+        return new MailboxSpec(name, drawTarget(), groups, null);
+    }
+
+    Target drawTarget() {
+        Scheduler scheduler = cluster.getScheduler();
+        NodeInfo node = scheduler.drawElement(cluster.getNodes()).getInfo();
+        return switch (scheduler.getRandom().nextInt(8)) {
+            case 0 -> Target.ANY;
+            case 1, 2 -> Target.ofSite(node.site());
+            case 3, 4 -> Target.ofMachine(node.machine());
+            default -> Target.ofNode(node.getName());
+        };
+    }
+
+    @Override
+    public void onGroupAttached(GroupHistory group) {
+        Origin origin = origins.get(Integer.parseInt(new String(group.state.definition.code().content(), StandardCharsets.UTF_8)));
+        Run run = origin.run();
+        if (run != null && history.findCommittingGroup(run) == null) {
+            throw new Violation(Property.P3, group + " was attached by the uncommitted " + run);
+        }
+        long retentionMs = (long) REQUEST_RETENTION_SWEEPS * cluster.getSpec().settings().shard().sweepPeriodMs();
+        boolean isRepeated = origin.isCreation() ? !origin.attachedTo().isEmpty()
+                : origin.attachedTo().contains(group.mailbox) && history.getNowMs() - origin.timeMs() < retentionMs / 2;
+        if (isRepeated) {
+            throw new Violation(run == null ? Property.OPERATIONS : Property.P3,
+                    "the " + (origin.isCreation() ? "create" : "attach") + " request behind " + group + " already took effect on " + origin.attachedTo());
+        }
+        origin.attachedTo().add(group.mailbox);
+    }
+}

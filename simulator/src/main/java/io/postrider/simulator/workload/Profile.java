@@ -1,0 +1,22 @@
+package io.postrider.simulator.workload;
+
+import java.util.stream.IntStream;
+
+/**
+ * The shape of one seed's workload.
+ *
+ * @param allowsCycles false if the outbox limit is so small that a cycle of sends would rightly stop its groups
+ */
+record Profile(List<String> mailboxNames, int actionCount, long maxGapMicros, int maxBodyBytes, boolean deletesMailboxes, boolean allowsCycles) {
+    static Profile draw(Scheduler scheduler, Limits limits) {
+        return new Profile(
+                IntStream.range(0, scheduler.getRandom().nextInt(1, 6)).mapToObj(index -> "box/" + index).toList(),
+                (int) scheduler.drawLogUniform(40, 200),
+                scheduler.drawLogUniform(200_000, 2_000_000),
+                scheduler.drawElement(List.of(16, 200, 200, 3000)),
+                scheduler.drawChance(0.5),
+                limits.maxOutboxBytes() == Limits.DEFAULT.maxOutboxBytes());
+    }
+
+    int drawSize(Scheduler scheduler) { return (int) scheduler.drawLogUniform(1, maxBodyBytes); }
+}

@@ -1,0 +1,162 @@
+package io.postrider.simulator.workload;
+
+/**
+ * Injects faults within the fault model: any number of machines may crash, pause or be cut off, but only one at a time
+ * may lose data that it had synced, and the next only after the cluster has three current replicas again.
+ */
+public final class RandomFaults implements ClusterObserver {
+    private static final int MIN_MACHINE_COUNT = 3;
+    private static final int MAX_MACHINE_COUNT = 8;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final ActionMix faults;
+    private final long maxDurationMs;
+    private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
+    private SimulatedMachine target;
+    private int entriesUntilFault;
+    private boolean dataLossUnrepaired = true;
+    private boolean stopped;
+
+    public RandomFaults(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        scheduler = cluster.getScheduler();
+        target = cluster.getMachines().getFirst();
+        maxDurationMs = scheduler.drawLogUniform(1000, 12_000);
+        faults = new ActionMix(cluster);
+        addFault("kill", 6, machine -> crashMachine(machine, scheduler.drawElement(machine.getNodes())::kill));
+        addFault("power loss", 6, machine -> crashMachine(machine, machine::cutPower));
+        addFault("power loss of all", 2, machine -> crashMachine(machine, this::cutAllPower));
+        addFault("terminate", 2, this::terminateNode);
+        addFault("pause", 5, machine -> injectFault(machine::pause, machine::resume));
+        addFault("isolation", 4, machine -> injectFault(() -> cluster.getNetwork().isolateHost(machine.getHost()), cluster.getNetwork()::healPartitions));
+        addFault("one-way partition", 4, machine -> injectFault(() -> blockRandomLinks(machine), cluster.getNetwork()::healPartitions));
+        addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
+        addFault("clock jump", 1, machine -> machine.getHost().setWallClockOffsetMs(scheduler.drawLogUniform(10, 60_000) * (scheduler.drawChance(0.5) ? 1 : -1)));
+        addFault("slow disk", 2, machine -> injectFault(() -> machine.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS),
+                () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
+        addFault("full disk", 2, this::fillDisk);
+        addFault("new machine", 1, _ -> addMachine());
+        addDataLoss("failed fsync", 1, machine -> scheduler.drawElement(machine.getDisks()).failNextSync());
+        addDataLoss("corrupt file", 3, this::corruptFiles);
+        addDataLoss("old disk", 4, machine -> Objects.requireNonNullElse(diskImages.remove(machine), (Runnable) machine::cutPower).run());
+        addDataLoss("empty disk", 2, SimulatedMachine::installEmptyDisk);
+        addDataLoss("destroyed machine", 2, this::destroyMachine);
+        cluster.addObserver(this);
+        degradeNetwork(scheduler.drawElement(List.of(0.0, 0.005, 0.03)));
+    }
+
+    /** Injects one fault, either now or on the machine that is about to apply one of the next entries. */
+    public void injectRandomFault() {
+        if (scheduler.drawChance(0.5)) {
+            entriesUntilFault = (int) scheduler.drawLogUniform(1, 30);
+        } else {
+            injectFaultOn(scheduler.drawElement(cluster.getNodes()).getMachine());
+        }
+    }
+
+    @Override
+    public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
+        SimulatedMachine machine = replica.getNode().getMachine();
+        if (!diskImages.containsKey(machine) && scheduler.drawChance(0.01)) { diskImages.put(machine, machine.captureDiskImage()); }
+        if (entriesUntilFault > 0 && --entriesUntilFault == 0) {
+            scheduler.scheduleMicros(scheduler.drawLogUniform(1, 3000), () -> injectFaultOn(machine));
+        }
+    }
+
+    public void stop() {
+        stopped = true;
+        cluster.removeFaults();
+    }
+
+    private void injectFaultOn(SimulatedMachine machine) {
+        if (!stopped && !machine.getNodes().isEmpty()) {
+            target = machine;
+            scheduler.trace(() -> "fault on " + machine);
+            faults.runRandomAction();
+        }
+    }
+
+    private void addFault(String name, int weight, Consumer<SimulatedMachine> fault) {
+        faults.addOptionalAction(name, weight, () -> fault.accept(target));
+    }
+
+    private void addDataLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
+        addFault(name, weight, machine -> {
+            if (!dataLossUnrepaired || cluster.findReplicationGap() == null) {
+                dataLossUnrepaired = true;
+                cluster.getCoverage().count("data loss by " + name);
+                scheduler.trace(() -> machine + " loses data: " + name);
+                injectFault(() -> fault.accept(machine), machine::start);
+            }
+        });
+    }
+
+    private void injectFault(Runnable fault, Runnable undo) {
+        fault.run();
+        scheduleUndo(undo);
+    }
+
+    private void scheduleUndo(Runnable undo) {
+        scheduler.scheduleMs(scheduler.drawLogUniform(20, maxDurationMs), () -> {
+            if (!stopped) { undo.run(); }
+        });
+    }
+
+    private void crashMachine(SimulatedMachine machine, Runnable crash) {
+        if (scheduler.drawChance(0.5)) {
+            injectFault(crash, machine::start);
+        } else {
+            machine.runAtCrashPoint((int) scheduler.drawLogUniform(1, 60), () -> injectFault(crash, machine::start));
+        }
+    }
+
+    private void cutAllPower() { cluster.getMachines().forEach(machine -> injectFault(machine::cutPower, machine::start)); }
+
+    private void terminateNode(SimulatedMachine machine) {
+        SimulatedNode node = scheduler.drawElement(machine.getNodes());
+        if (node.isRunning()) { node.terminate(() -> scheduler.scheduleMs(scheduler.drawLogUniform(20, 2000), machine::start)); }
+    }
+
+    private void blockRandomLinks(SimulatedMachine machine) {
+        boolean outbound = scheduler.drawChance(0.5);
+        double probability = scheduler.drawElement(List.of(0.4, 1.0));
+        for (Host other : cluster.getNetwork().getHosts()) {
+            if (other != machine.getHost() && scheduler.drawChance(probability)) {
+                Host source = outbound ? machine.getHost() : other;
+                Host destination = outbound ? other : machine.getHost();
+                scheduler.trace(() -> "blocking " + source.getName() + " to " + destination.getName());
+                source.blockFramesTo(destination);
+            }
+        }
+    }
+
+    private void degradeNetwork(double maxProbability) {
+        double[] probabilities = new double[6];
+        Arrays.setAll(probabilities, _ -> scheduler.drawChance(0.6) ? scheduler.getRandom().nextDouble() * maxProbability : 0);
+        cluster.getNetwork().setFaults(new NetworkFaults(probabilities[0], probabilities[1], probabilities[2], probabilities[3], probabilities[4] / 4, probabilities[5] / 8));
+    }
+
+    private void fillDisk(SimulatedMachine machine) {
+        long freeBytes = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(1, 300 << 10);
+        injectFault(() -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes)), () -> machine.getDisks().forEach(SimulatedDisk::removeFaults));
+    }
+
+    private void corruptFiles(SimulatedMachine machine) {
+        if (scheduler.drawChance(0.5)) { machine.kill(); } else { machine.cutPower(); }
+        do {
+            scheduler.drawElement(machine.getDisks()).corruptFile();
+        } while (scheduler.drawChance(0.6));
+    }
+
+    private void destroyMachine(SimulatedMachine machine) {
+        machine.destroy();
+        if (cluster.getMachines().stream().filter(other -> !other.getNodes().isEmpty()).count() < MIN_MACHINE_COUNT) {
+            scheduleUndo(cluster.addMachine()::start);
+        }
+    }
+
+    private void addMachine() {
+        if (cluster.getMachines().size() < MAX_MACHINE_COUNT) { cluster.addMachine().start(); }
+    }
+}

@@ -1,0 +1,105 @@
+package io.postrider.simulator.workload;
+
+/** Handlers that draw their effects and failures anew in every run, so that no two runs of one event agree. */
+final class RandomHandlers implements HandlerBehavior {
+    private static final List<String> TIMER_NAMES = List.of("heartbeat", "deadline");
+
+    private final Scheduler scheduler;
+    private final History history;
+    private final GroupFactory groups;
+    private final Profile profile;
+    private final ActionMix effects;
+    private final ActionMix faults;
+    private final double effectProbability;
+    private final double faultProbability;
+    private final Set<FailingStep> failingSteps = new HashSet<>();
+    private int remainingEffects;
+    private int remainingFaults = 12;
+    private @Nullable Run currentRun;
+
+    /** An event on which one version of a group's code always throws. */
+    private record FailingStep(String mailbox, String codeHash, Handler handler, long offset) {}
+
+    RandomHandlers(SimulatedCluster cluster, History history, GroupFactory groups, Profile profile) {
+        this.history = history;
+        this.groups = groups;
+        this.profile = profile;
+        scheduler = cluster.getScheduler();
+        effectProbability = scheduler.drawElement(List.of(0.02, 0.1, 0.3, 0.5));
+        faultProbability = scheduler.drawElement(List.of(0.0, 0.01, 0.05));
+        remainingEffects = profile.actionCount();
+        effects = new ActionMix(cluster);
+        effects.addAction("ctx.send", 30, this::emitSend);
+        effects.addOptionalAction("ctx.setTimer", 12, this::emitTimer);
+        addEffect("ctx.cancelTimer", 3, () -> new Effect.CancelTimer(scheduler.drawElement(TIMER_NAMES)));
+        addEffect("ctx.log", 3, () -> new Effect.Log("run " + getRun().getId()));
+        addEffect("ctx.moveMailbox", 4, () -> new Effect.MoveMailbox(drawMailbox(), groups.drawTarget()));
+        addEffect("ctx.createMailbox", 2, () -> new Effect.CreateMailbox(groups.defineMailbox(drawMailbox(), getRun())));
+        addEffect("ctx.attachGroup", 2, () -> new Effect.AttachGroups(drawMailbox(), List.of(groups.defineGroup(drawGroup(), getRun(), false))));
+        addEffect("ctx.detachGroup", 1, () -> new Effect.DetachGroup(drawMailbox(), drawGroup(), scheduler.drawChance(0.3)));
+        if (profile.deletesMailboxes()) {
+            addEffect("ctx.deleteMailbox", 1, () -> new Effect.DeleteMailbox(drawMailbox(), scheduler.drawChance(0.3)));
+        }
+        faults = new ActionMix(cluster);
+        faults.addOptionalAction("handler throws once", 4, () -> getRun().throwError("transient failure"));
+        faults.addOptionalAction("handler always throws", 3, () -> failingSteps.add(identifyStep(getRun())));
+        faults.addOptionalAction("handler is slow", 2, () -> getRun().setDurationMs(scheduler.drawLogUniform(5, 3000)));
+        faults.addOptionalAction("briefcase is unencodable", 1, () -> getRun().writeUnencodableField());
+    }
+
+    /** Afterwards handlers succeed and start nothing new. */
+    void stop() {
+        remainingEffects = 0;
+        remainingFaults = 0;
+        failingSteps.clear();
+    }
+
+    @Override
+    public void executeRun(Run run) {
+        currentRun = run;
+        if (scheduler.drawChance(0.1)) { run.writeField(profile.drawSize(scheduler)); }
+        if (run.getInvocation().handler() == Handler.TIMER && scheduler.drawChance(0.3)) {
+            run.emitEffect(new Effect.CancelTimer(run.getInvocation().timerName()));
+        }
+        for (; remainingEffects > 0 && scheduler.drawChance(effectProbability); remainingEffects--) { effects.runRandomAction(); }
+        if (remainingFaults > 0 && scheduler.drawChance(faultProbability)) {
+            remainingFaults--;
+            faults.runRandomAction();
+        }
+        if (!failingSteps.isEmpty() && failingSteps.contains(identifyStep(run))) { run.throwError("permanent failure"); }
+    }
+
+    @Override
+    public @Nullable String findCompileError(NodeInfo node, GroupDefinition definition) {
+        return remainingFaults > 0 && scheduler.drawChance(faultProbability) ? "injected compile error" : null;
+    }
+
+    private static FailingStep identifyStep(Run run) {
+        Invocation invocation = run.getInvocation();
+        ReceivedMessage message = invocation.message();
+        return new FailingStep(invocation.mailbox(), invocation.definition().codeHash(), invocation.handler(), message == null ? -1 : message.offset());
+    }
+
+    private void addEffect(String name, int weight, Supplier<Effect> effect) {
+        effects.addOptionalAction(name, weight, () -> getRun().emitEffect(effect.get()));
+    }
+
+    private void emitSend() {
+        String destination = drawMailbox();
+        if (profile.allowsCycles() || destination.compareTo(getRun().getInvocation().mailbox()) > 0) {
+            history.emitMessage(getRun(), destination, profile.drawSize(scheduler));
+        }
+    }
+
+    private void emitTimer() {
+        if (getRun().getInvocation().definition().code().hasHandler(Handler.TIMER)) {
+            getRun().emitEffect(new Effect.SetTimer(scheduler.drawElement(TIMER_NAMES), scheduler.drawLogUniform(1, 2000), scheduler.drawChance(0.3)));
+        }
+    }
+
+    private String drawMailbox() { return scheduler.drawElement(profile.mailboxNames()); }
+
+    private String drawGroup() { return scheduler.drawElement(GroupFactory.NAMES); }
+
+    private Run getRun() { return Objects.requireNonNull(currentRun); }
+}

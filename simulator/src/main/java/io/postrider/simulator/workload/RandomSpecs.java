@@ -1,0 +1,47 @@
+package io.postrider.simulator.workload;
+
+/** Draws clusters whose limits are small enough for a short run to reach them. */
+public final class RandomSpecs {
+    private RandomSpecs() {}
+
+    public static ClusterSpec drawClusterSpec(Scheduler scheduler) {
+        int machineCount = scheduler.drawElement(List.of(3, 3, 3, 4, 4, 5, 5, 6));
+        NodeSettings settings = new NodeSettings(drawShardSettings(scheduler), drawReplicationSettings(scheduler),
+                scheduler.drawElement(List.of(1500, 4000, 4000, 10_000)), scheduler.drawElement(List.of(0, 500, 2000)));
+        return new ClusterSpec(
+                machineCount,
+                machineCount <= 4 && scheduler.drawChance(0.15) ? 2 : 1,
+                scheduler.drawChance(0.25) ? 2 : 1,
+                scheduler.getRandom().nextInt(1, 4),
+                drawLimits(scheduler),
+                settings,
+                scheduler.drawElement(List.of(256, 512, 4096)));
+    }
+
+    public static EngineFaults drawEngineFaults(Scheduler scheduler) {
+        return new EngineFaults(scheduler.drawElement(List.of(0.0, 0.3)), scheduler.drawElement(List.of(0.0, 0.1)),
+                scheduler.drawElement(List.of(0.0, 0.0, 0.02)), scheduler.drawLogUniform(100, 30_000));
+    }
+
+    private static Limits drawLimits(Scheduler scheduler) {
+        Limits defaults = Limits.DEFAULT;
+        return new Limits(defaults.maxMessageBytes(), defaults.maxNestingDepth(), defaults.maxNameBytes(), defaults.maxBriefcaseBytes(),
+                defaults.handlerTimeoutMs(),
+                scheduler.drawChance(0.3) ? scheduler.drawLogUniform(300, 8000) : defaults.maxBacklogBytes(),
+                scheduler.drawChance(0.2) ? scheduler.drawLogUniform(300, 4000) : defaults.maxOutboxBytes(),
+                scheduler.drawChance(0.2) ? 4 : defaults.idleChannelMinutes());
+    }
+
+    private static ShardSettings drawShardSettings(Scheduler scheduler) {
+        return new ShardSettings((int) scheduler.drawLogUniform(5, 2000), (int) scheduler.drawLogUniform(1, 512),
+                scheduler.drawElement(List.of(64, 256, 1024, 1024, 16 << 10)), scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)));
+    }
+
+    private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {
+        ReplicationSettings tiny = ReplicationSettings.TINY;
+        int frameBytes = scheduler.drawElement(List.of(512, 2048, 16 << 10));
+        return new ReplicationSettings(scheduler.drawElement(List.of(16, 32, 128)), tiny.minSegmentBytes(), tiny.maxSegmentBytes(),
+                scheduler.drawLogUniform(2 << 10, 128 << 10), scheduler.drawLogUniform(256, 64 << 10), frameBytes,
+                frameBytes * scheduler.drawElement(List.of(1, 8)), tiny.reserveBytes(), tiny.heartbeatMs(), tiny.electionTimeoutMs());
+    }
+}
