@@ -1,11 +1,20 @@
 package io.postrider.simulator.check;
 
+import io.postrider.simulator.harness.ClusterObserver;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.HistoryListener;
+import org.jspecify.annotations.Nullable;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.SimulatedCluster;
+import java.util.function.Supplier;
+import io.postrider.simulator.environment.Violation;
 /** Checks one {@link Property} against each fact of the history and each observation of the cluster. */
 public abstract class Checker implements HistoryListener, ClusterObserver {
     final SimulatedCluster cluster;
     final History history;
 
-    private final Property property;
+    final Property property;
 
     Checker(Property property, SimulatedCluster cluster, History history) {
         this.property = property;
@@ -13,26 +22,7 @@ public abstract class Checker implements HistoryListener, ClusterObserver {
         this.history = history;
     }
 
-    /** Creates and registers the checkers of {@code properties}. */
-    public static List<Checker> installCheckers(SimulatedCluster cluster, History history, Set<Property> properties) {
-        List<Checker> checkers = new ArrayList<>(List.of(
-                new OwnershipChecker(cluster, history),
-                new AtomicCommitChecker(cluster, history),
-                new OrderChecker(cluster, history),
-                new SendOutcomeChecker(cluster, history),
-                new DurabilityChecker(cluster, history),
-                new HandlingChecker(cluster, history),
-                new TimerChecker(cluster, history),
-                new AgreementChecker(cluster, history),
-                new LeakChecker(cluster, history)));
-        checkers.removeIf(checker -> !properties.contains(checker.property));
-        for (Checker checker : checkers) {
-            history.addListener(checker);
-            cluster.addObserver(checker);
-            cluster.getHandlers().addRunListener(checker::onRunExecuted);
-        }
-        return checkers;
-    }
+    
 
     /** Sees every run, whether or not it commits. */
     void onRunExecuted(Run run) {}
@@ -40,8 +30,7 @@ public abstract class Checker implements HistoryListener, ClusterObserver {
     /** Describes something that the property promises and that has not happened yet. */
     @Nullable String findUnfinishedWork() { return null; }
 
-    /** Runs the cluster, which must be free of faults and new work, until all that the property promises is done. */
-    public void waitUntilFinished() { cluster.waitUntilNoProblem(property, this::findUnfinishedWork); }
+    
 
     void require(boolean condition, Supplier<String> detail) {
         if (!condition) { throw new Violation(property, detail.get()); }

@@ -1,5 +1,31 @@
 package io.postrider.simulator.harness;
 
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import io.postrider.protocol.client.ClusterClient;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import io.postrider.simulator.environment.Endpoint;
+import io.postrider.simulator.engine.HandlerRuntime;
+import java.util.HashSet;
+import io.postrider.simulator.environment.Host;
+import java.util.List;
+import java.util.Map;
+import io.postrider.simulator.environment.NetworkFaults;
+import io.postrider.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import io.postrider.simulator.environment.Property;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.routing.Router;
+import io.postrider.simulator.environment.Scheduler;
+import java.util.Set;
+import io.postrider.simulator.environment.SimulatedLoop;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.environment.SimulatedProcess;
+import java.util.function.Supplier;
+import java.util.TreeMap;
+import io.postrider.simulator.environment.Violation;
 /** A cluster of production nodes in a simulated environment. Equal seeds and equal calls give equal runs. */
 public final class SimulatedCluster {
     /** Long enough for an election, a repair and a client's longest backoff, several times over. */
@@ -135,13 +161,14 @@ public final class SimulatedCluster {
         return currentMachines.size() >= Math.max(REPLICA_COUNT, leader.getReplica().getMembership().voters().size());
     }
 
-    public void waitUntilReplicated() { waitUntilNoProblem(Property.LIVENESS, this::findReplicationGap); }
+    public void waitUntilReplicated() { waitUntilNoProblem(() -> { String gap = findReplicationGap(); return gap == null ? null : Map.entry(Property.LIVENESS, gap); }); }
 
     /** Runs until {@code problem}, which is polled, returns null. Otherwise reports its last value as a violation. */
-    public void waitUntilNoProblem(Property property, Supplier<@Nullable String> problem) {
+    public void waitUntilNoProblem(Supplier<Map.@Nullable Entry<Property, String>> problem) {
         long deadlineMs = scheduler.getNowMs() + DEFAULT_TIMEOUT_MS;
-        for (String current = problem.get(); current != null; current = problem.get()) {
-            if (scheduler.getNowMs() > deadlineMs) { throw new Violation(property, current); }
+        for (var current = problem.get(); current != null; current = problem.get()) {
+            if (scheduler.getNowMs() > deadlineMs) { getNodes().forEach(node -> node.getReplicas().forEach(replica -> scheduler.trace(() -> replica + ": " + replica.getReplica().getStatus() + " " + replica.getReplica().getMembership())));
+throw new Violation(current.getKey(), current.getValue()); }
             scheduler.runFor(POLL_PERIOD_MS);
         }
     }

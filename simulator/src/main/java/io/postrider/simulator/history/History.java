@@ -1,5 +1,33 @@
 package io.postrider.simulator.history;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.simulator.harness.ClusterObserver;
+import java.util.Collection;
+import java.util.function.Consumer;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.EncodedValue;
+import io.postrider.simulator.engine.HandlerRuntime;
+import java.util.HexFormat;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.protocol.codec.Slice;
+import java.util.TreeMap;
+import io.postrider.simulator.environment.Violation;
 /** What clients and handlers sent, and what the cluster committed. */
 public final class History {
     public final List<SentMessage> messages = new ArrayList<>();
@@ -83,7 +111,9 @@ public final class History {
         return mailbox != null && mailbox.confirmed ? mailbox : null;
     }
 
-    /** Returns null if {@code run} is not committed. */
+    public Run findProducer(EncodedValue briefcase) { return handlers.findProducer(briefcase.bytes().copyBytes()); }
+
+/** Returns null if {@code run} is not committed. */
     public @Nullable GroupHistory findCommittingGroup(Run run) { return groupsByCommittedRun.get(run.getId()); }
 
     void recordCommit(GroupHistory group, Run run) {

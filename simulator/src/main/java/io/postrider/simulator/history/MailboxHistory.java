@@ -1,5 +1,8 @@
 package io.postrider.simulator.history;
 
+import java.util.HashMap;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.MailboxLocation;
 import java.util.ArrayList;
 import io.postrider.protocol.model.Handler;
 import java.util.List;
@@ -16,7 +19,13 @@ public final class MailboxHistory {
 
     public final Map<Integer, GroupHistory> groups = new TreeMap<>();
 
-    /** The committed state on the shard that owns the mailbox or owned it last. */
+    /** One location for each epoch. */
+public final List<MailboxLocation> locations = new ArrayList<>();
+
+/** The offset at which each subscription name first started. */
+public final Map<String, Long> subscriptionStarts = new HashMap<>();
+
+/** The committed state on the shard that owns the mailbox or owned it last. */
     public Mailbox state;
 
     public int shardId;

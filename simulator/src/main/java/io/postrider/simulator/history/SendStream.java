@@ -1,5 +1,12 @@
 package io.postrider.simulator.history;
 
+import java.util.ArrayList;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.sending.SenderSession;
 /** The messages of one client sender to one mailbox, sent through the production sender. */
 public final class SendStream implements ClusterAccess.ChannelListener {
     public final SenderHistory sender;
@@ -16,7 +23,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private final History history;
     private final SendChannel channel;
-    private int answeredCount;
+    private long baseSequence; private int answeredCount;
     private @Nullable Failure failure;
 
     SendStream(History history, SenderHistory sender, SenderSession session, String mailbox) {
@@ -39,21 +46,20 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     public @Nullable Failure getFailure() { return failure; }
 
-    /** A named sender continues an earlier numbering, so the accepted records tell which messages a number covers. */
+    @Override public void onOpened(long lastSequence) { baseSequence = lastSequence; }
+
+
     @Override
     public void onAcknowledged(long sequence) {
         history.scheduler.trace(() -> this + " to " + mailbox + " acknowledged up to " + sequence);
-        while (answeredCount < messages.size() && (answeredCount == 0 || getSequence(answeredCount - 1) < sequence)) {
+        while (baseSequence + answeredCount < sequence) {
             SentMessage message = messages.get(answeredCount++);
             message.outcome = SentMessage.Outcome.ACKNOWLEDGED;
             history.publish(listener -> listener.onSendAnswered(message));
         }
     }
 
-    private long getSequence(int index) {
-        SentMessage.Acceptance first = messages.getFirst().acceptance;
-        return (first == null ? 1 : first.record().sequence()) + index;
-    }
+    
 
     @Override
     public void onFailed(Failure cause, boolean inDoubt) {

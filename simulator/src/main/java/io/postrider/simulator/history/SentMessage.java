@@ -1,5 +1,11 @@
 package io.postrider.simulator.history;
 
+import java.util.Arrays;
+import io.postrider.protocol.codec.LittleEndian;
+import org.jspecify.annotations.Nullable;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.protocol.value.Values;
 /** One message and what happened to it. Its body contains its id, so that it can be recognized anywhere. */
 public final class SentMessage {
     /** Precedes the id in a body. It is unlikely to occur by chance in a log segment. */
@@ -20,7 +26,10 @@ public final class SentMessage {
 
     public Outcome outcome = Outcome.PENDING;
 
-    /** What the sender was told. */
+    /** Whether the outbox that held the message of a handler gave up on it. */
+public boolean isDeadLetter;
+
+/** What the sender was told. */
     public enum Outcome { PENDING, ACKNOWLEDGED, REFUSED, IN_DOUBT }
 
     /** The mailbox that accepted a message, and the record that it stored. */
@@ -38,7 +47,13 @@ public final class SentMessage {
         body = Values.encode(content);
     }
 
-    /** Returns the id in {@code body}, or -1 if it is too short to have one. */
+    /** Returns whether {@code seen} is the record that a mailbox stored for this message. */
+public boolean isAcceptedAs(ReceivedMessage seen) {
+ ReceivedMessage stored = acceptance == null ? null : acceptance.record();
+ return stored != null && stored.offset() == seen.offset() && stored.sender().equals(seen.sender()) && stored.sequence() == seen.sequence() && stored.acceptedAtMs() == seen.acceptedAtMs();
+}
+
+/** Returns the id in {@code body}, or -1 if it is too short to have one. */
     static int readId(byte[] body) {
         return body.length < Integer.BYTES ? -1 : LittleEndian.getInt(body, body.length - Integer.BYTES);
     }

@@ -1,5 +1,13 @@
 package io.postrider.simulator.history;
 
+import io.postrider.core.state.Command;
+import io.postrider.core.state.CommandApplier;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.state.LogEntry;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.state.ShardListener;
+import io.postrider.core.state.ShardState;
 import java.util.ArrayDeque;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.DeadLetter;
@@ -68,7 +76,7 @@ void applyEntry(long index, long term, Slice bytes) {
             known.shardId = state.shardId;
             known.phase = MailboxHistory.Phase.SERVED;
         }
-        onMailboxChanged(added);
+        getHistory(added).locations.add(state.getLocation(added)); onMailboxChanged(added);
     }
 
     @Override
@@ -78,7 +86,7 @@ void applyEntry(long index, long term, Slice bytes) {
     public void onMailboxChanged(Mailbox mailbox) {
         recordEvents(mailbox);
         for (Group group : mailbox.groups) { recordRuns(group); }
-        recordDiagnostics(mailbox);
+        recordDiagnostics(mailbox); mailbox.subscriptions.forEach(subscription -> getHistory(mailbox).subscriptionStarts.putIfAbsent(subscription.name(), subscription.cursor()));
     }
 
     @Override
@@ -151,7 +159,7 @@ void applyEntry(long index, long term, Slice bytes) {
         MailboxHistory mailbox = getHistory(changed);
         for (DeadLetter letter : changed.diagnostics.getDeadLetters()) {
             if (letter.id() > mailbox.lastDeadLetterId) {
-                mailbox.lastDeadLetterId = letter.id();
+                mailbox.lastDeadLetterId = letter.id(); if (letter.subject().startsWith("send ")) { history.identifyMessage(letter).isDeadLetter = true; }
                 history.publish(listener -> listener.onDeadLetter(mailbox, letter));
             }
         }

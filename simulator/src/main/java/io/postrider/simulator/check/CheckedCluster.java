@@ -1,0 +1,48 @@
+package io.postrider.simulator.check;
+
+import java.util.EnumSet;
+
+/** A simulated cluster whose history is recorded and checked as it grows. */
+public record CheckedCluster(SimulatedCluster cluster, History history, Set<Property> properties, List<Checker> checkers) {
+    /** Creates a stopped cluster with the checkers of {@code properties}. */
+    public static CheckedCluster create(Scheduler scheduler, ClusterSpec spec, Set<Property> properties) {
+        SimulatedCluster cluster = new SimulatedCluster(scheduler, spec);
+        History history = new History(cluster);
+        history.addListener(new CoverageRecorder(cluster.getCoverage()));
+        List<Checker> checkers = new ArrayList<>(List.of(
+                new OwnershipChecker(cluster, history),
+                new AtomicCommitChecker(cluster, history),
+                new OrderChecker(cluster, history),
+                new SendOutcomeChecker(cluster, history),
+                new DurabilityChecker(cluster, history),
+                new HandlingChecker(cluster, history),
+                new TimerChecker(cluster, history),
+                new LeakChecker(cluster, history),
+                new AgreementChecker(cluster, history)));
+        checkers.removeIf(checker -> !properties.contains(checker.property));
+        for (Checker checker : checkers) {
+            history.addListener(checker);
+            cluster.addObserver(checker);
+            cluster.getHandlers().addRunListener(checker::onRunExecuted);
+        }
+        return new CheckedCluster(cluster, history, properties, checkers);
+    }
+
+    public void require(Property property, boolean condition, Supplier<String> detail) {
+        if (!condition && properties.contains(property)) { throw new Violation(property, detail.get()); }
+    }
+
+    /** Runs the cluster, which must be free of faults, until no checker and {@code otherWork} have anything left. */
+    public void waitUntilFinished(Supplier<@Nullable String> otherWork) {
+        cluster.waitUntilNoProblem(() -> {
+            String gap = cluster.findReplicationGap();
+            String work = gap != null ? gap : otherWork.get();
+            if (work != null) { return Map.entry(Property.LIVENESS, work); }
+            for (Checker checker : checkers) {
+                work = checker.findUnfinishedWork();
+                if (work != null) { return Map.entry(checker.property, work); }
+            }
+            return null;
+        });
+    }
+}

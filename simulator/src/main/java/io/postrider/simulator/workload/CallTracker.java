@@ -1,0 +1,58 @@
+package io.postrider.simulator.workload;
+
+import java.util.concurrent.CompletionException;
+
+/** Waits for client calls, and checks that each error has a documented cause. */
+final class CallTracker {
+    private final CheckedCluster checked;
+    private final Scheduler scheduler;
+    private final Set<String> pendingCalls = new LinkedHashSet<>();
+    private int callCount;
+
+    CallTracker(CheckedCluster checked) {
+        this.checked = checked;
+        scheduler = checked.cluster().getScheduler();
+    }
+
+    @Nullable String findPendingCall() { return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next() + " has not returned"; }
+
+    void trackCall(String name, String mailbox, CompletableFuture<?> future, ErrorCode... expectedCodes) {
+        trackCall(name, mailbox, future, _ -> {}, expectedCodes);
+    }
+
+    /** The checks run in an event of their own, because a future would absorb their violations. */
+    <T> void trackCall(String name, String mailbox, CompletableFuture<T> future, Consumer<T> onSuccess, ErrorCode... expectedCodes) {
+        String call = "call " + callCount++ + " (" + name + " " + mailbox + ")";
+        MailboxHistory expected = checked.history().findConfirmedMailbox(mailbox);
+        pendingCalls.add(call);
+        scheduler.trace(() -> call + " starts");
+        runAfterCompletion(future, () -> {
+            pendingCalls.remove(call);
+            if (future.isCompletedExceptionally()) {
+                scheduler.trace(() -> call + " fails: " + future.exceptionNow());
+                checkError(call, future.exceptionNow(), expected, List.of(expectedCodes));
+            } else {
+                scheduler.trace(() -> call + " returns");
+                onSuccess.accept(future.join());
+            }
+        });
+    }
+
+    void runAfterCompletion(CompletableFuture<?> future, Runnable task) {
+        var _ = future.handle((_, _) -> scheduler.scheduleMs(0, task));
+    }
+
+    private void checkError(String call, Throwable error, @Nullable MailboxHistory expected, List<ErrorCode> expectedCodes) {
+        if (!(error instanceof PostriderException exception) || exception.getCode() == ErrorCode.INTERNAL) {
+            throw new AssertionError(call + " threw " + error, error);
+        }
+        ErrorCode code = exception.getCode();
+        checked.cluster().getCoverage().count("call failure " + code);
+        boolean isJustified = switch (code) {
+            case MAILBOX_NOT_FOUND, NO_MATCH -> expected == null || expected.isDeletionStarted();
+            case VETOED -> checked.cluster().getHandlers().hasVetoed();
+            default -> code.isRetryable() || expectedCodes.contains(code);
+        };
+        checked.require(Property.OPERATIONS, isJustified, () -> call + " failed without a cause: " + code + ", " + error.getMessage());
+    }
+}

@@ -1,0 +1,146 @@
+package io.postrider.simulator.workload;
+
+/** Makes control calls and reads, and compares each result with the history. */
+final class Operator {
+    final ClusterClient client;
+
+    private final CheckedCluster checked;
+    private final History history;
+    private final CallTracker calls;
+
+    Operator(CheckedCluster checked, CallTracker calls) {
+        this.checked = checked;
+        this.calls = calls;
+        history = checked.history();
+        client = checked.cluster().addClient(Role.OPERATOR).operations();
+    }
+
+    void createMailbox(MailboxSpec spec) {
+        MailboxHistory existing = history.findMailbox(spec.name());
+        long incarnationCount = countIncarnations(spec.name());
+        boolean mayBeListed = history.getShadows().stream().flatMap(shadow -> shadow.getState().deletions.values().stream())
+                .anyMatch(deletion -> deletion.name().equals(spec.name()));
+        calls.trackCall("createMailbox", spec.name(), client.createMailbox(spec), _ -> require(
+                existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
+                () -> "createMailbox returned, but no mailbox " + spec.name() + " existed"));
+    }
+
+    private long countIncarnations(String name) {
+        return history.mailboxes.values().stream().filter(mailbox -> mailbox.name.equals(name)).count();
+    }
+
+    void deleteMailbox(String selector, boolean force) {
+        MailboxHistory mailbox = history.findConfirmedMailbox(selector);
+        calls.trackCall("deleteMailbox", selector, client.deleteMailbox(Selector.of(selector), force),
+                _ -> require(mailbox == null || mailbox.phase == MailboxHistory.Phase.DELETED, () -> "deleteMailbox returned, but " + mailbox + " exists"),
+                ErrorCode.GROUP_SUSPENDED);
+    }
+
+    void moveMailbox(String selector, Target target) {
+        calls.trackCall("moveMailbox", selector, client.moveMailbox(Selector.of(selector), target),
+                results -> results.values().forEach(located -> checkLocation(located.location(), 0)));
+    }
+
+    private void checkLocation(MailboxLocation location, long minimumEpoch) {
+        MailboxHistory mailbox = Objects.requireNonNull(history.mailboxes.get(location.mailboxId()));
+        mailbox.confirmed = true;
+        checked.require(Property.P4, location.epoch() >= minimumEpoch && mailbox.locations.contains(location),
+                () -> "a call that began in epoch " + minimumEpoch + " found " + mailbox + " at " + location);
+    }
+
+    void describeMailbox(String name) {
+        MailboxHistory mailbox = history.findConfirmedMailbox(name);
+        long epoch = mailbox == null ? 0 : mailbox.state.epoch;
+        calls.trackCall("describeMailbox", name, client.describeMailbox(name), info -> {
+            boolean mustExist = mailbox != null && mailbox.phase != MailboxHistory.Phase.DELETED;
+            require(info.isPresent() || !mustExist, () -> "describeMailbox did not find " + mailbox);
+            info.ifPresent(found -> checkLocation(found.description().location(), mustExist ? epoch : 0));
+        });
+    }
+
+    void attachGroup(String selector, GroupSpec spec) {
+        MailboxHistory mailbox = history.findConfirmedMailbox(selector);
+        int groupCount = mailbox == null ? 0 : mailbox.groups.size();
+        calls.trackCall("attachGroup " + spec.name(), selector, client.attachGroup(Selector.of(selector), spec),
+                _ -> require(mailbox == null || mailbox.isDeletionStarted() || mailbox.groups.size() > groupCount, () -> "attachGroup returned, but " + mailbox + " got no group"),
+                ErrorCode.GROUP_CONFLICT, ErrorCode.GROUP_SUSPENDED);
+    }
+
+    void replaceGroup(String selector, GroupSpec spec) {
+        calls.trackCall("replaceGroup " + spec.name(), selector, client.replaceGroup(Selector.of(selector), spec), ErrorCode.GROUP_NOT_FOUND);
+    }
+
+    void resumeGroup(String selector, String group, boolean skip) {
+        calls.trackCall("resumeGroup " + group, selector, client.resumeGroup(Selector.of(selector), group, skip), ErrorCode.GROUP_NOT_FOUND);
+    }
+
+    void detachGroup(String selector, String group, boolean force) {
+        calls.trackCall("detachGroup " + group, selector, client.detachGroup(Selector.of(selector), group, force),
+                results -> results.values().forEach(result -> checkDetachedGroup(result, force)), ErrorCode.GROUP_NOT_FOUND, ErrorCode.GROUP_SUSPENDED);
+    }
+
+    private void checkDetachedGroup(DetachedGroup result, boolean force) {
+        require(force || result.unhandledCount() == 0, () -> "a detach without force left messages unhandled");
+        EncodedValue briefcase = result.briefcase();
+        if (briefcase != null) {
+            Run run = history.findProducer(briefcase);
+            GroupHistory group = history.findCommittingGroup(run);
+            checked.require(Property.P3, group != null && group.removed && group.getLastRun() == run, () -> "detachGroup returned the briefcase of " + run + ", which is not final");
+        }
+    }
+
+    void getBriefcase(String name, String groupName) {
+        Map<GroupHistory, Integer> runCounts = new HashMap<>();
+        for (MailboxHistory mailbox : history.mailboxes.values()) {
+            boolean isDeleted = mailbox.phase == MailboxHistory.Phase.DELETED;
+            mailbox.groups.values().forEach(group -> runCounts.put(group, group.removed || isDeleted ? Integer.MAX_VALUE : group.runs.size()));
+        }
+        calls.trackCall("getBriefcase " + groupName, name, client.getBriefcase(name, groupName), briefcase -> {
+            Run run = history.findProducer(briefcase);
+            GroupHistory group = history.findCommittingGroup(run);
+            checked.require(Property.P3, group != null, () -> "getBriefcase returned the uncommitted " + run);
+            require(group == null || group.runs.indexOf(run) + 1 >= runCounts.getOrDefault(group, 0), () -> "getBriefcase returned the stale " + run);
+        }, ErrorCode.GROUP_NOT_FOUND, ErrorCode.GROUP_SUSPENDED);
+    }
+
+    void waitUntilHandled(String name) {
+        MailboxHistory mailbox = history.findConfirmedMailbox(name);
+        long endOffset = mailbox == null ? 0 : mailbox.events.size();
+        List<GroupHistory> groups = mailbox == null ? List.of() : List.copyOf(mailbox.groups.values());
+        calls.trackCall("waitUntilHandled", name, client.waitUntilHandled(Selector.of(name)), _ -> {
+            for (GroupHistory group : groups) {
+                if (!group.removed && !group.mailbox.isDeletionStarted()) { checkHandled(group, endOffset); }
+            }
+        }, ErrorCode.GROUP_SUSPENDED);
+    }
+
+    private void checkHandled(GroupHistory group, long endOffset) {
+        require(group.state.cursor >= endOffset, () -> "waitUntilHandled returned before " + group + " reached offset " + endOffset);
+        for (SentMessage message : history.messages) {
+            ReceivedMessage cause = message.origin == null ? null : message.origin.getInvocation().message();
+            if (message.origin != null && cause != null && cause.offset() < endOffset && history.findCommittingGroup(message.origin) == group) {
+                require(message.acceptance != null || message.isDeadLetter, () -> "waitUntilHandled returned before the delivery of " + message);
+            }
+        }
+    }
+
+    void readDiagnostics(String name) {
+        calls.trackCall("listDeadLetters", name, client.listDeadLetters(Selector.of(name)));
+        calls.trackCall("readLog", name, client.readLog(name, 0, 10));
+    }
+
+    void deleteDeadLetters(String selector) { calls.trackCall("deleteDeadLetters", selector, client.deleteDeadLetters(Selector.of(selector))); }
+
+    void setController(ControllerScope scope, @Nullable String source) { calls.trackCall("setController", "", client.setController(scope, source)); }
+
+    /** Compares the directory with the mailboxes that exist. Nothing else may be in progress. */
+    void checkDirectory() {
+        List<MailboxLocation> expected = history.mailboxes.values().stream().filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
+                .sorted(Comparator.comparing(mailbox -> mailbox.name)).map(mailbox -> mailbox.locations.getLast()).toList();
+        List<MailboxLocation> listed = checked.cluster().await(client.listMailboxes(Selector.of("*"))).stream().map(info -> info.description().location()).toList();
+        List<String> names = checked.cluster().await(client.listNames("*", Integer.MAX_VALUE));
+        checked.require(Property.P4, listed.equals(expected) && names.size() == expected.size(), () -> "the directory lists " + names + " at " + listed + ", expected " + expected);
+    }
+
+    private void require(boolean condition, Supplier<String> detail) { checked.require(Property.OPERATIONS, condition, detail); }
+}

@@ -1,0 +1,130 @@
+package io.postrider.simulator.workload;
+
+/** The clients and handlers of one seed. */
+public final class RandomWorkload {
+    private static final String ALL_MAILBOXES = "box/*";
+    private static final List<String> HOOKS = List.of("allowCreate", "allowAttach", "allowMove", "allowArrival", "allowSender", "none", "none");
+
+    private final CheckedCluster checked;
+    private final Scheduler scheduler;
+    private final Profile profile;
+    private final ActionMix actions;
+    private final CallTracker calls;
+    private final GroupFactory groups;
+    private final RandomHandlers handlers;
+    private final List<Operator> operators;
+    private final List<Subscriber> subscribers = new ArrayList<>();
+
+    /** The calls that remove obstacles at the end are independent of the calls that those obstacles delay. */
+    private final CallTracker cleanupCalls;
+
+    private final Operator cleanupOperator;
+
+    public RandomWorkload(CheckedCluster checked) {
+        this.checked = checked;
+        SimulatedCluster cluster = checked.cluster();
+        scheduler = cluster.getScheduler();
+        profile = Profile.draw(scheduler, cluster.getSpec().limits());
+        calls = new CallTracker(checked);
+        groups = new GroupFactory(checked);
+        checked.history().addListener(groups);
+        handlers = new RandomHandlers(cluster, checked.history(), groups, profile);
+        cluster.getHandlers().setBehavior(handlers);
+        operators = List.of(new Operator(checked, calls), new Operator(checked, calls));
+        cleanupCalls = new CallTracker(checked);
+        cleanupOperator = new Operator(checked, cleanupCalls);
+        actions = new ActionMix(cluster);
+        new Devices(checked, profile).addActions(actions);
+        addControlActions();
+        addReadActions();
+    }
+
+    private void addControlActions() {
+        actions.addAction("moveMailbox", 8, () -> drawOperator().moveMailbox(drawSelector(), groups.drawTarget()));
+        actions.addAction("createMailbox", profile.deletesMailboxes() ? 5 : 1, () -> createMailbox(drawMailbox()));
+        if (profile.deletesMailboxes()) {
+            actions.addAction("deleteMailbox", 1, () -> drawOperator().deleteMailbox(drawSelector(), scheduler.drawChance(0.3)));
+        }
+        actions.addOptionalAction("attachGroup", 5, () -> drawOperator().attachGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
+        actions.addOptionalAction("replaceGroup", 3, () -> drawOperator().replaceGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
+        actions.addOptionalAction("detachGroup", 3, () -> drawOperator().detachGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.3)));
+        actions.addOptionalAction("resumeGroup", 4, () -> drawOperator().resumeGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.5)));
+        actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
+        actions.addOptionalAction("setController", 1, () -> drawOperator().setController(
+                scheduler.drawElement(List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(drawMailbox()))),
+                scheduler.drawChance(0.3) ? null : scheduler.drawElement(HOOKS)));
+    }
+
+    private void addReadActions() {
+        actions.addOptionalAction("getBriefcase", 4, () -> drawOperator().getBriefcase(drawMailbox(), drawGroup()));
+        actions.addOptionalAction("describeMailbox", 2, () -> drawOperator().describeMailbox(drawMailbox()));
+        actions.addOptionalAction("waitUntilHandled", 2, () -> drawOperator().waitUntilHandled(drawMailbox()));
+        actions.addOptionalAction("read diagnostics", 1, () -> drawOperator().readDiagnostics(drawMailbox()));
+        actions.addOptionalAction("getStatus", 1, () -> calls.trackCall("getStatus", "", drawOperator().client.getStatus()));
+        actions.addOptionalAction("subscription step", 10, () -> {
+            if (subscribers.isEmpty() || scheduler.drawChance(0.05)) {
+                subscribers.add(new Subscriber(checked, calls, drawOperator().client, drawMailbox(), "reader-" + subscribers.size()));
+            }
+            scheduler.drawElement(subscribers).runRandomStep();
+        });
+    }
+
+    /** Runs all actions of the seed, and {@code beforeAction} before each. */
+    public void runActions(Runnable beforeAction) {
+        profile.mailboxNames().forEach(this::createMailbox);
+        for (int remaining = profile.actionCount(); remaining > 0; remaining--) {
+            scheduler.runForMicros(scheduler.drawLogUniform(100, profile.maxGapMicros()));
+            beforeAction.run();
+            actions.runRandomAction();
+        }
+        // The last burst of messages starts within this time.
+        scheduler.runFor(150);
+    }
+
+    /** Lets the cluster, now free of faults, finish all work. Half of the seeds then delete everything. */
+    public void finishWork() {
+        handlers.stop();
+        waitUntilFinished();
+        if (scheduler.drawChance(0.5)) {
+            drawOperator().deleteMailbox(ALL_MAILBOXES, false);
+            waitUntilFinished();
+        }
+    }
+
+    private void waitUntilFinished() {
+        checked.waitUntilFinished(() -> {
+            if (cleanupCalls.findPendingCall() == null) { List.copyOf(checked.history().mailboxes.values()).forEach(this::removeObstacles); }
+            String pendingCall = calls.findPendingCall();
+            return pendingCall != null ? pendingCall : cleanupCalls.findPendingCall();
+        });
+        cleanupOperator.checkDirectory();
+    }
+
+    /** Does what only an operator can do to let work continue. */
+    private void removeObstacles(MailboxHistory mailbox) {
+        if (mailbox.phase != MailboxHistory.Phase.SERVED) { return; }
+        Mailbox state = mailbox.state;
+        for (Group group : state.groups) {
+            if (group.error != null) { cleanupOperator.resumeGroup(mailbox.name, group.getName(), false); }
+        }
+        if (!state.getDeadLetters().isEmpty()) { cleanupOperator.deleteDeadLetters(mailbox.name); }
+        state.subscriptions.forEach(subscription -> cleanupCalls.trackCall("delete " + subscription.name(), mailbox.name,
+                cleanupOperator.client.openSubscription(mailbox.name, subscription.name()).thenCompose(opened -> opened.delete())));
+        if (state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0) {
+            if (checked.cluster().getHandlers().hasVetoed()) {
+                List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(mailbox.name)).forEach(scope -> cleanupOperator.setController(scope, null));
+            }
+            cleanupOperator.attachGroup(mailbox.name, groups.defineGroup("last", null, false));
+        }
+    }
+
+    private void createMailbox(String name) { drawOperator().createMailbox(groups.defineMailbox(name, null)); }
+
+    private Operator drawOperator() { return scheduler.drawElement(operators); }
+
+    private String drawMailbox() { return scheduler.drawElement(profile.mailboxNames()); }
+
+    private String drawSelector() { return scheduler.drawChance(0.1) ? ALL_MAILBOXES : drawMailbox(); }
+
+    private String drawGroup() { return scheduler.drawElement(GroupFactory.NAMES); }
+}

@@ -1,0 +1,88 @@
+package io.postrider.simulator.workload;
+
+/** Reads one durable subscription, one call at a time, and checks P1 and P2 for what it receives. */
+final class Subscriber {
+    private final CheckedCluster checked;
+    private final CallTracker calls;
+    private final ClusterClient client;
+    private final String mailbox;
+    private final String name;
+    private @Nullable Subscription subscription;
+    private @Nullable MailboxHistory source;
+    private boolean busy;
+
+    /** The first message of the next poll has at least this offset. */
+    private long minimumOffset;
+
+    /** The next poll skips no message from this offset. */
+    private long requiredOffset = Long.MAX_VALUE;
+
+    private long lastReceivedOffset = -1;
+    private long confirmedCursor;
+    private long possibleCursor = Long.MAX_VALUE;
+
+    Subscriber(CheckedCluster checked, CallTracker calls, ClusterClient client, String mailbox, String name) {
+        this.checked = checked;
+        this.calls = calls;
+        this.client = client;
+        this.mailbox = mailbox;
+        this.name = name;
+    }
+
+    void runRandomStep() {
+        if (busy) { return; }
+        Scheduler scheduler = checked.cluster().getScheduler();
+        if (subscription == null) {
+            startCall("openSubscription", client.openSubscription(mailbox, name), this::onOpened);
+        } else if (scheduler.drawChance(0.1)) {
+            startCall("close", subscription.close(), _ -> subscription = null);
+        } else if (lastReceivedOffset >= confirmedCursor && scheduler.drawChance(0.5)) {
+            long offset = scheduler.getRandom().nextLong(confirmedCursor, lastReceivedOffset + 1);
+            possibleCursor = Math.max(possibleCursor, offset + 1);
+            startCall("acknowledge", subscription.acknowledge(offset), _ -> confirmedCursor = offset + 1);
+        } else {
+            startCall("poll", subscription.poll(100), messages -> messages.forEach(this::checkMessage));
+        }
+    }
+
+    private <T> void startCall(String callName, CompletableFuture<T> future, Consumer<T> onSuccess) {
+        busy = true;
+        // The final cleanup deletes subscriptions.
+        calls.trackCall(callName, mailbox, future, onSuccess, ErrorCode.SUBSCRIPTION_NOT_FOUND);
+        calls.runAfterCompletion(future, () -> {
+            busy = false;
+            subscription = future.isCompletedExceptionally() ? null : subscription;
+        });
+    }
+
+    private void onOpened(Subscription opened) {
+        subscription = opened;
+        minimumOffset = confirmedCursor;
+        requiredOffset = possibleCursor;
+        lastReceivedOffset = -1;
+    }
+
+    private void checkMessage(Message received) {
+        byte[] body = received.body().bytes().copyBytes();
+        SentMessage message = checked.history().identifyMessage(body);
+        long offset = received.offset();
+        checked.require(Property.P2, message.isAcceptedAs(new ReceivedMessage(offset, received.sender(), received.sequence(), received.acceptedAtMs(), body)),
+                () -> name + " received " + received + ", which is not the record of " + message);
+        MailboxHistory accepting = Objects.requireNonNull(message.acceptance).mailbox();
+        if (accepting != source) {
+            source = accepting;
+            confirmedCursor = accepting.subscriptionStarts.getOrDefault(name, Long.MAX_VALUE);
+            possibleCursor = confirmedCursor;
+            minimumOffset = confirmedCursor;
+            requiredOffset = confirmedCursor;
+        }
+        checked.require(Property.P2, offset >= minimumOffset, () -> name + " received " + message + ", expected an offset from " + minimumOffset);
+        for (long skippedOffset = requiredOffset; skippedOffset < offset; skippedOffset++) {
+            SentMessage skipped = accepting.events.get((int) skippedOffset).message();
+            checked.require(Property.P1, skipped == null, () -> name + " received " + message + " and not " + skipped);
+        }
+        lastReceivedOffset = offset;
+        minimumOffset = offset + 1;
+        requiredOffset = offset + 1;
+    }
+}
