@@ -1,5 +1,17 @@
 package io.postrider.simulator.check;
 
+import java.util.ArrayList;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.History;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import java.util.Set;
+import io.postrider.simulator.harness.SimulatedCluster;
+import java.util.function.Supplier;
+import io.postrider.simulator.environment.Violation;
 import java.util.EnumSet;
 
 /** A simulated cluster whose history is recorded and checked as it grows. */
@@ -8,7 +20,7 @@ public record CheckedCluster(SimulatedCluster cluster, History history, Set<Prop
     public static CheckedCluster create(Scheduler scheduler, ClusterSpec spec, Set<Property> properties) {
         SimulatedCluster cluster = new SimulatedCluster(scheduler, spec);
         History history = new History(cluster);
-        history.addListener(new CoverageRecorder(cluster.getCoverage()));
+        CoverageRecorder recorder = new CoverageRecorder(scheduler, cluster.getCoverage()); history.addListener(recorder); cluster.getNetwork().addFilter(recorder);
         List<Checker> checkers = new ArrayList<>(List.of(
                 new OwnershipChecker(cluster, history),
                 new AtomicCommitChecker(cluster, history),

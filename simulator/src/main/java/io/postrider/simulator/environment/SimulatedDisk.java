@@ -25,7 +25,7 @@ public final class SimulatedDisk implements Disk {
     private Observer observer = new Observer() {};
     private byte[] watermark = new byte[0];
     private long capacityBytes = UNLIMITED_BYTES;
-    private int openFileCount;
+    private int openFileCount; private int refusedWriteCount;
     private boolean nextSyncFails;
 
     /** Sees the operations on a disk. */
@@ -113,7 +113,9 @@ public final class SimulatedDisk implements Disk {
         return usedBytes;
     }
 
-    public int getOpenFileCount() {
+    public int getRefusedWriteCount() { return refusedWriteCount; }
+
+public int getOpenFileCount() {
         return openFileCount;
     }
 
@@ -127,7 +129,7 @@ public final class SimulatedDisk implements Disk {
         Inode inode = files.get(name);
         if (inode == null) {
             if (getFreeBytes() == 0) {
-                throw new DiskFullException("no space to create " + name);
+                refusedWriteCount++; throw new DiskFullException("no space to create " + name);
             }
             inode = new Inode();
             changeName(new NameChange(name, inode, false));
@@ -223,7 +225,7 @@ public final class SimulatedDisk implements Disk {
                     observer.onCrashPoint();
                 }
                 if (length < part.length()) {
-                    throw new DiskFullException("no space to extend a file beyond " + maxSize + " bytes");
+                    refusedWriteCount++; throw new DiskFullException("no space to extend a file beyond " + maxSize + " bytes");
                 }
                 partPosition += length;
             }

@@ -17,7 +17,8 @@ public record ClusterSpec(
     /** Returns whether a channel can reach the idle limit in {@code durationMs}, with a margin for failovers. */
 public boolean canExpireChannelWithin(long durationMs) { return durationMs >= (long) settings.shard().sweepPeriodMs() * limits.idleChannelMinutes() / 2; }
 
-public ClusterSpec withLimits(Limits newLimits) {
+public ClusterSpec withQueueLimits(long maxBacklogBytes, long maxOutboxBytes, int idleChannelMinutes) {
+Limits newLimits = new Limits(limits.maxMessageBytes(), limits.maxNestingDepth(), limits.maxNameBytes(), limits.maxBriefcaseBytes(), limits.handlerTimeoutMs(), maxBacklogBytes, maxOutboxBytes, idleChannelMinutes);
         return new ClusterSpec(machineCount, nodesPerMachine, loopCount, siteCount, newLimits, settings, pageBytes);
     }
 

@@ -1,5 +1,12 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.engine.EngineFaults;
+import io.postrider.protocol.model.Limits;
+import java.util.List;
+import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.core.shard.ShardSettings;
 /** Draws clusters whose limits are small enough for a short run to reach them. */
 public final class RandomSpecs {
     private RandomSpecs() {}
@@ -13,9 +20,12 @@ public final class RandomSpecs {
                 machineCount <= 4 && scheduler.drawChance(0.15) ? 2 : 1,
                 scheduler.drawChance(0.25) ? 2 : 1,
                 scheduler.getRandom().nextInt(1, 4),
-                drawLimits(scheduler),
+                Limits.DEFAULT,
                 settings,
-                scheduler.drawElement(List.of(256, 512, 4096)));
+                scheduler.drawElement(List.of(256, 512, 4096))).withQueueLimits(
+                scheduler.drawChance(0.3) ? scheduler.drawLogUniform(300, 8000) : Limits.DEFAULT.maxBacklogBytes(),
+                scheduler.drawChance(0.2) ? scheduler.drawLogUniform(300, 4000) : Limits.DEFAULT.maxOutboxBytes(),
+                scheduler.drawChance(0.2) ? 4 : Limits.DEFAULT.idleChannelMinutes());
     }
 
     public static EngineFaults drawEngineFaults(Scheduler scheduler) {
@@ -23,14 +33,7 @@ public final class RandomSpecs {
                 scheduler.drawElement(List.of(0.0, 0.0, 0.02)), scheduler.drawLogUniform(100, 30_000));
     }
 
-    private static Limits drawLimits(Scheduler scheduler) {
-        Limits defaults = Limits.DEFAULT;
-        return new Limits(defaults.maxMessageBytes(), defaults.maxNestingDepth(), defaults.maxNameBytes(), defaults.maxBriefcaseBytes(),
-                defaults.handlerTimeoutMs(),
-                scheduler.drawChance(0.3) ? scheduler.drawLogUniform(300, 8000) : defaults.maxBacklogBytes(),
-                scheduler.drawChance(0.2) ? scheduler.drawLogUniform(300, 4000) : defaults.maxOutboxBytes(),
-                scheduler.drawChance(0.2) ? 4 : defaults.idleChannelMinutes());
-    }
+    
 
     private static ShardSettings drawShardSettings(Scheduler scheduler) {
         return new ShardSettings((int) scheduler.drawLogUniform(5, 2000), (int) scheduler.drawLogUniform(1, 512),

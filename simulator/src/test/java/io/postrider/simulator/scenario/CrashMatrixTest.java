@@ -1,0 +1,104 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Stops each participant of a move, a create and a delete at each of its log entries. The operation and all sends must
+ * finish while that machine is still away.
+ */
+class CrashMatrixTest {
+    private static final String MAILBOX = "rig";
+    private static final int MACHINE_COUNT = 5;
+
+    private Scenario scenario;
+
+    enum Call {
+        MOVE(Scenario.MOVE_STEPS.toArray(String[]::new)),
+        CREATE("ReserveNames", "InstallMailboxes", "ConfirmInstall"),
+        DELETE("Delete", "ChangeLocations", "ForgetDeletion");
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final List<String> steps;
+
+        Call(String... steps) { this.steps = List.of(steps); }
+    }
+
+    /** The source hosts the mailbox first. For a create and a delete, the destination is one more bystander. */
+    enum Victim { SOURCE, DESTINATION, DIRECTORY, CATALOG }
+
+    enum Fault { KILL, FREEZE, CUT_OFF }
+
+    /** {@code afterApply} lets the leader apply the entry and send what follows from it before the fault. */
+    record Cell(int seed, Call call, String step, boolean afterApply, Victim victim, Fault fault) {}
+
+    static List<Cell> listCells() {
+        List<Cell> cells = new ArrayList<>();
+        for (Call call : Call.values()) {
+            for (String step : call.steps) {
+                for (Victim victim : Victim.values()) {
+                    for (Fault fault : Fault.values()) {
+                        cells.add(new Cell(cells.size(), call, step, false, victim, fault));
+                        cells.add(new Cell(cells.size(), call, step, true, victim, fault));
+                    }
+                }
+            }
+        }
+        return cells;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCells")
+    void operationFinishesWithoutTheVictim(Cell cell) {
+        scenario = new Scenario(cell.seed(), Scenario.createSpec(MACHINE_COUNT));
+        scenario.cluster.getHandlers().setBehavior(run -> run.writeField(run.getParent() == null ? 1500 : 0));
+        Map<Victim, SimulatedMachine> machines = assignMachines();
+        SendStream stream = null;
+        if (cell.call() != Call.CREATE) {
+            scenario.createMailbox(MAILBOX, machines.get(Victim.SOURCE), "counter");
+            stream = scenario.openStream(MAILBOX);
+            scenario.startTraffic(stream, 20_000);
+        }
+        CompletableFuture<Void> injected = scheduleFault(cell, machines.get(cell.victim()));
+
+        scenario.cluster.await(switch (cell.call()) {
+            case MOVE -> scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION)).thenRun(() -> {});
+            case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
+            case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
+        });
+        scenario.cluster.await(injected);
+        scenario.stopTraffic();
+        stream = stream == null ? scenario.openStream(MAILBOX) : stream;
+        scenario.waitUntilAnswered(stream);
+
+        assertThat(scenario.history.mailboxes).hasSize(1);
+        MailboxHistory mailbox = scenario.history.mailboxes.values().iterator().next();
+        assertThat(mailbox.locations).hasSize(cell.call() == Call.MOVE ? 2 : 1);
+        assertThat(mailbox.phase).isEqualTo(cell.call() == Call.DELETE ? MailboxHistory.Phase.DELETED : MailboxHistory.Phase.SERVED);
+        scenario.finishAndCheck();
+        assertThat(mailbox.groups.get(1).countRuns(Handler.MESSAGE)).isPositive().isEqualTo(stream.acceptedCount);
+    }
+
+    private Map<Victim, SimulatedMachine> assignMachines() {
+        SimulatedMachine directory = scenario.getLeaderMachine(ShardIds.getDirectoryShard(MAILBOX));
+        SimulatedMachine catalog = scenario.getLeaderMachine(ShardIds.CATALOG);
+        List<SimulatedMachine> others = new ArrayList<>(scenario.cluster.getMachines());
+        others.removeAll(List.of(directory, catalog));
+        return Map.of(Victim.SOURCE, others.get(0), Victim.DESTINATION, others.get(1), Victim.DIRECTORY, directory, Victim.CATALOG, catalog);
+    }
+
+    private CompletableFuture<Void> scheduleFault(Cell cell, SimulatedMachine victim) {
+        CompletableFuture<Void> injected = new CompletableFuture<>();
+        Runnable fault = () -> {
+            switch (cell.fault()) {
+                case KILL -> victim.kill();
+                case FREEZE -> victim.pause();
+                case CUT_OFF -> scenario.cluster.getNetwork().isolateHost(victim.getHost());
+            }
+            injected.complete(null);
+        };
+        return scenario.runAtStep(cell.step(), cell.afterApply() ? () -> scenario.scheduler.scheduleMicros(150, fault) : fault).thenCompose(_ -> injected);
+    }
+}

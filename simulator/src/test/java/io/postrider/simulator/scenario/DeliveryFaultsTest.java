@@ -1,0 +1,122 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Kinds of fault that other systems have had with ownership, outboxes, sender identities and failing handlers. */
+class DeliveryFaultsTest {
+    private static final String MAILBOX = "rig";
+    private static final int SWEEP_PERIOD_MS = 1600;
+    private static final int IDLE_CHANNEL_SWEEPS = 20;
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3)
+            .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS))
+            .withQueueLimits(2000, Limits.DEFAULT.maxOutboxBytes(), IDLE_CHANNEL_SWEEPS));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final History history = scenario.history;
+    private final SimulatedMachine owner = scenario.getMachine(0);
+    private final MailboxHistory mailbox = scenario.createMailbox(MAILBOX, owner, "first", "second");
+    private final MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(1));
+    private final SendStream stream = scenario.openStream(MAILBOX);
+
+    @Test
+    void ownerThatWakesAfterAFailoverCommitsNothing() {
+        scenario.waitUntilHandled(MAILBOX);
+        List<Run> staleRuns = new ArrayList<>();
+        cluster.getHandlers().setBehavior(run -> {
+            emitAlert(run);
+            if (staleRuns.isEmpty()) {
+                staleRuns.add(run);
+                owner.pause();
+            }
+        });
+        scenario.sendMessages(stream, 1);
+        cluster.waitUntil("the new owner has sent the alerts", () -> alerts.events.size() == 2);
+        assertThat(cluster.groupReplicasByShard().get(mailbox.shardId)).filteredOn(replica -> replica.getLeaderTerm() > 0).hasSize(2);
+
+        scenario.finishAndCheck();
+        assertThat(history.findCommittingGroup(staleRuns.getFirst())).isNull();
+        assertThat(alerts.events).hasSize(2);
+    }
+
+    @Test
+    void outboxSurvivesCrashesBeforeAndAfterDelivery() {
+        scenario.waitUntilHandled(MAILBOX);
+        cluster.getHandlers().setBehavior(this::emitAlert);
+        for (int index = 0; index < 3; index++) { stream.sendMessage(20); }
+        cluster.waitUntil("sends are committed", () -> mailbox.state.getOutboxBytes() > 0);
+        assertThat(alerts.events).isEmpty();
+        owner.kill();
+        owner.start();
+
+        cluster.waitUntil("sends are delivered", () -> !alerts.events.isEmpty());
+        assertThat(mailbox.state.getOutboxBytes()).isPositive();
+        scenario.getLeaderMachine(mailbox.shardId).kill();
+        scenario.finishAndCheck();
+        assertThat(alerts.events).hasSize(6);
+    }
+
+    @Test
+    void retryAfterEveryRetentionPeriodIsNotAcceptedAgain() {
+        List<Runnable> oldRequests = new ArrayList<>();
+        SenderHistory sender = scenario.openSender("probe");
+        cluster.getNetwork().addFilter((from, _, _, _, delivery) -> from != sender.client.endpoint() || oldRequests.add(delivery));
+        SendStream idle = sender.getStream(MAILBOX);
+        scenario.sendMessages(idle, 2);
+        scenario.scheduler.runFor(2L * IDLE_CHANNEL_SWEEPS * SWEEP_PERIOD_MS);
+        assertThat(mailbox.state.channels.asList()).isEmpty();
+
+        List.copyOf(oldRequests).forEach(Runnable::run);
+        scenario.sendMessages(idle, 1);
+        assertThat(idle.getFailure().code()).isEqualTo(ErrorCode.SENDER_EXPIRED);
+        scenario.sendMessages(sender.getStream(MAILBOX), 1);
+        scenario.finishAndCheck();
+        assertThat(sender.streams).extracting(opened -> opened.acceptedCount).containsExactly(2, 1);
+    }
+
+    @Test
+    void refusalByOneMailboxDoesNotDisturbSendsInDoubtToAnother() {
+        SendStream refused = stream.sender.getStream("alerts");
+        scenario.sendMessages(refused, 1);
+        long ownerNodeId = owner.getNodes().getFirst().getInfo().id();
+        SimulatedNetwork.FrameFilter filter = (from, to, _, _, _) -> from.getNodeId() != ownerNodeId || to != stream.sender.client.endpoint();
+        cluster.getNetwork().addFilter(filter);
+        SentMessage inDoubt = stream.sendMessage(20);
+        refused.sendMessage(3000);
+        refused.sendMessage(20);
+        cluster.waitUntil("the backlog is full", () -> scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL) > 0);
+        cluster.await(scenario.operator.deleteMailbox(Selector.of("alerts"), true));
+        scenario.waitUntilAnswered(refused);
+        assertThat(refused.getFailure()).isNotNull();
+        assertThat(inDoubt.acceptance).isNotNull();
+        assertThat(inDoubt.outcome).isEqualTo(SentMessage.Outcome.PENDING);
+
+        cluster.getNetwork().removeFilter(filter);
+        scenario.sendMessages(stream, 1);
+        scenario.finishAndCheck();
+        assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(3);
+    }
+
+    @Test
+    void poisonMessageSuspendsOneGroupUntilItsCodeIsReplaced() {
+        scenario.waitUntilHandled(MAILBOX);
+        String faultyHash = mailbox.getGroup("first").state.definition.codeHash();
+        cluster.getHandlers().setBehavior(run -> {
+            GroupDefinition definition = run.getInvocation().definition();
+            if (definition.name().equals("first") && definition.codeHash().equals(faultyHash)) { run.throwError("celsius is undefined"); }
+        });
+        scenario.sendMessages(stream, 3);
+        assertThat(cluster.await(scenario.operator.waitUntilHandled(Selector.of(MAILBOX), new WaitOptions(false, true))))
+                .singleElement().matches(suspended -> suspended.group().error().message().equals("celsius is undefined"));
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons()).anyMatch(reason -> reason.contains("suspended"));
+        assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(1);
+        assertThat(mailbox.getGroup("second").countRuns(Handler.MESSAGE)).isEqualTo(4);
+
+        cluster.await(scenario.operator.replaceGroup(Selector.of(MAILBOX), HandlerRuntime.defineGroup("first", "version 2")));
+        scenario.finishAndCheck();
+        assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    private void emitAlert(Run run) {
+        if (run.getInvocation().message() != null) { history.emitMessage(run, "alerts", 20); }
+    }
+}

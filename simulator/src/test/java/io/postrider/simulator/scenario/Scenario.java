@@ -1,0 +1,138 @@
+package io.postrider.simulator.scenario;
+
+import java.util.EnumSet;
+
+/** A running cluster with all checkers, and the steps from which scripted tests are built. */
+public final class Scenario {
+    /** The log entries of a move, in order. */
+    static final List<String> MOVE_STEPS = List.of("Move", "ReserveMailbox", "ApplyChunk", "Depart", "ApplyLastChunk", "ChangeLocations", "Release");
+
+    public final SimulatedCluster cluster;
+    public final Scheduler scheduler;
+    public final History history;
+    public final ClusterClient operator;
+
+    private final CheckedCluster checked;
+    private final Map<String, Runnable> tasksByStep = new HashMap<>();
+    private final Map<Integer, Long> committedIndexes = new HashMap<>();
+    private boolean trafficStopped;
+
+    public Scenario(long seed, ClusterSpec spec) {
+        scheduler = new Scheduler(seed);
+        if (Boolean.getBoolean("trace")) { scheduler.setTraceOutput(System.out::println); }
+        checked = CheckedCluster.create(scheduler, spec, EnumSet.allOf(Property.class));
+        cluster = checked.cluster();
+        history = checked.history();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
+                if (index > committedIndexes.getOrDefault(replica.getShardId(), 0L)) {
+                    committedIndexes.put(replica.getShardId(), index);
+                    listSteps(replica.getShardId(), entry).stream().map(tasksByStep::remove).filter(Objects::nonNull).forEach(Runnable::run);
+                }
+            }
+        });
+        cluster.startMachines();
+        operator = cluster.addClient(Role.OPERATOR).operations();
+        waitUntilSettled();
+    }
+
+    /** Returns a spec whose chunks are so small that a briefcase of 1 KiB is copied in advance. */
+    public static ClusterSpec createSpec(int machineCount) {
+        ShardSettings defaults = ShardSettings.DEFAULT;
+        return ClusterSpec.ofMachines(machineCount).withShardSettings(new ShardSettings(defaults.commitAgeMs(), defaults.commitEventCount(), 512, defaults.sweepPeriodMs()));
+    }
+
+    private static List<String> listSteps(int shardId, Slice entry) {
+        if (ShardIds.isDataShard(shardId)) { return LogEntry.CODEC.decode(entry).commands().stream().map(Scenario::getStepName).toList(); }
+        return shardId == ShardIds.CATALOG ? List.of() : List.of(DirectoryCommand.CODEC.decode(entry).getClass().getSimpleName());
+    }
+
+    private static String getStepName(Command command) {
+        return switch (command) {
+            case Command.ApplyOperation apply -> apply.group().operation().getClass().getSimpleName();
+            case Command.ApplyChunk apply when apply.chunk().last() -> "ApplyLastChunk";
+            default -> command.getClass().getSimpleName();
+        };
+    }
+
+    /** Runs {@code task} once, when the next entry with {@code step} is committed and before any replica applies it. */
+    public CompletableFuture<Void> runAtStep(String step, Runnable task) {
+        CompletableFuture<Void> reached = new CompletableFuture<>();
+        tasksByStep.put(step, () -> {
+            task.run();
+            reached.complete(null);
+        });
+        return reached;
+    }
+
+    public void waitUntilSettled() {
+        cluster.waitUntilNoProblem(() -> cluster.findReplicationGap() == null && cluster.await(operator.getStatus()).settled()
+                ? null : Map.entry(Property.LIVENESS, "the cluster has not settled: " + cluster.findReplicationGap()));
+    }
+
+    public SimulatedMachine getMachine(int index) { return cluster.getMachines().get(index); }
+
+    public SimulatedMachine getLeaderMachine(int shardId) { return cluster.findLeader(shardId).getNode().getMachine(); }
+
+    public CompletableFuture<Void> startCreation(String name, SimulatedMachine machine, String... groupNames) {
+        List<GroupSpec> groups = Arrays.stream(groupNames).map(group -> HandlerRuntime.defineGroup(group, "version 1")).toList();
+        return operator.createMailbox(new MailboxSpec(name, Target.ofMachine(machine.getName()), groups, null));
+    }
+
+    public MailboxHistory createMailbox(String name, SimulatedMachine machine, String... groupNames) {
+        cluster.await(startCreation(name, machine, groupNames));
+        waitUntilHandled(name);
+        return history.findMailbox(name);
+    }
+
+    public CompletableFuture<Map<String, OperationResult.Located>> startMove(String name, SimulatedMachine machine) {
+        return operator.moveMailbox(Selector.of(name), Target.ofMachine(machine.getName()));
+    }
+
+    public void moveMailbox(String name, SimulatedMachine machine) { cluster.await(startMove(name, machine)); }
+
+    public void waitUntilHandled(String name) { cluster.await(operator.waitUntilHandled(Selector.of(name))); }
+
+    /** Opens a sender on a new device. It is unnamed if {@code name} is null. */
+    public SenderHistory openSender(String name) {
+        SenderHistory sender = history.openSender(cluster.addClient(Role.DEVICE), name);
+        cluster.waitUntil("the sender is open", sender::isOpen);
+        return sender;
+    }
+
+    /** Returns the stream of a new device, which has cached the mailbox's location by sending one message. */
+    public SendStream openStream(String mailbox) {
+        SendStream stream = openSender(null).getStream(mailbox);
+        sendMessages(stream, 1);
+        return stream;
+    }
+
+    /** Sends {@code count} messages and waits for their answers. */
+    public void sendMessages(SendStream stream, int count) {
+        for (int index = 0; index < count; index++) { stream.sendMessage(20); }
+        waitUntilAnswered(stream);
+    }
+
+    public void waitUntilAnswered(SendStream stream) { cluster.waitUntil(stream + " has its answers", () -> stream.getUnansweredCount() == 0); }
+
+    /** Sends without waiting for answers, until the stream fails or {@link #stopTraffic} is called. */
+    public void startTraffic(SendStream stream, long periodMicros) {
+        if (!trafficStopped && stream.getFailure() == null) {
+            stream.sendMessage(20);
+            scheduler.scheduleMicros(periodMicros, () -> startTraffic(stream, periodMicros));
+        }
+    }
+
+    public void stopTraffic() { trafficStopped = true; }
+
+    /** Counts the runs of messages that a shard refused for {@code reason}. */
+    public long countRefusals(DataResponse.Reason reason) { return cluster.getCoverage().getCount("refusal " + reason); }
+
+    /** Ends the traffic and the faults, and waits until every checker is satisfied. */
+    public void finishAndCheck() {
+        stopTraffic();
+        cluster.removeFaults();
+        checked.waitUntilFinished(() -> null);
+    }
+}
