@@ -1,5 +1,27 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * P3: the committed runs of a group form one chain that consumes no message twice, and exactly their effects happen,
  * each once.
@@ -11,22 +33,38 @@ final class AtomicCommitChecker extends Checker {
     /** The committed effects of one mailbox that have not happened yet. */
     private record PendingEffects(Set<SentMessage> sends, ArrayDeque<String> logTexts) {}
 
-    AtomicCommitChecker(SimulatedCluster cluster, History history) { super(Property.P3, cluster, history); }
+    AtomicCommitChecker(SimulatedCluster cluster, History history) {
+        super(Property.P3, cluster, history);
+    }
 
     @Override
     public void onRunCommitted(GroupHistory group, Run run) {
         Run previous = group.getLastRun();
-        require(run.getParent() == previous, () -> "the briefcase of " + group + " no longer descends from " + previous);
+        require(
+                run.getParent() == previous,
+                () -> "the briefcase of " + group + " no longer descends from " + previous);
         require(!run.hasFailed(), () -> "the failed " + run + " was committed");
         Invocation invocation = run.getInvocation();
-        require(invocation.mailbox().equals(group.mailbox.name) && invocation.definition().name().equals(group.name), () -> run + " was committed for " + group);
-        if (previous != null && invocation.definition().code().hasHandler(Handler.REPLACE) && invocation.handler() != Handler.REPLACE) {
-            require(previous.getInvocation().definition().codeHash().equals(invocation.definition().codeHash()), () -> run + " has new code that did not migrate the briefcase");
+        require(
+                invocation.mailbox().equals(group.mailbox.name)
+                        && invocation.definition().name().equals(group.name),
+                () -> run + " was committed for " + group);
+        if (previous != null
+                && invocation.definition().code().hasHandler(Handler.REPLACE)
+                && invocation.handler() != Handler.REPLACE) {
+            require(
+                    previous.getInvocation()
+                            .definition()
+                            .codeHash()
+                            .equals(invocation.definition().codeHash()),
+                    () -> run + " has new code that did not migrate the briefcase");
         }
         ReceivedMessage message = invocation.message();
         if (message != null) {
             Long lastOffset = lastMessageOffsets.put(group, message.offset());
-            require(lastOffset == null || lastOffset < message.offset(), () -> run + " was committed after offset " + lastOffset);
+            require(
+                    lastOffset == null || lastOffset < message.offset(),
+                    () -> run + " was committed after offset " + lastOffset);
         }
         for (Effect effect : run.getEffects()) {
             switch (effect) {
@@ -40,7 +78,9 @@ final class AtomicCommitChecker extends Checker {
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
         if (message.origin != null) {
-            require(getPending(findSource(message)).sends().remove(message), () -> message + " was already delivered or a dead letter");
+            require(
+                    getPending(findSource(message)).sends().remove(message),
+                    () -> message + " was already delivered or a dead letter");
         }
     }
 
@@ -49,8 +89,11 @@ final class AtomicCommitChecker extends Checker {
         if (letter.subject().startsWith("send ")) {
             SentMessage message = history.identifyMessage(letter);
             // The acknowledgement may have been lost when the destination was deleted.
-            boolean isInDoubt = message.acceptance != null && message.acceptance.mailbox().isDeletionStarted();
-            require(getPending(findSource(message)).sends().remove(message) || isInDoubt, () -> message + " became a dead letter after it was delivered or became one");
+            boolean isInDoubt =
+                    message.acceptance != null && message.acceptance.mailbox().isDeletionStarted();
+            require(
+                    getPending(findSource(message)).sends().remove(message) || isInDoubt,
+                    () -> message + " became a dead letter after it was delivered or became one");
         }
     }
 
@@ -67,16 +110,24 @@ final class AtomicCommitChecker extends Checker {
     }
 
     private PendingEffects getPending(MailboxHistory mailbox) {
-        return pendingEffects.computeIfAbsent(mailbox, _ -> new PendingEffects(new LinkedHashSet<>(), new ArrayDeque<>()));
+        return pendingEffects.computeIfAbsent(
+                mailbox, _ -> new PendingEffects(new LinkedHashSet<>(), new ArrayDeque<>()));
     }
 
     @Override
-    @Nullable String findUnfinishedWork() {
+    @Nullable
+    String findUnfinishedWork() {
         for (MailboxHistory mailbox : history.mailboxes.values()) {
             PendingEffects pending = getPending(mailbox);
-            if (!pending.logTexts().isEmpty()) { return mailbox + " has not logged " + pending.logTexts(); }
-            if (!mailbox.deletedByForce && !pending.sends().isEmpty()) { return pending.sends().iterator().next() + " is not delivered"; }
-            if (!mailbox.deletedByForce && mailbox.state.getOutboxBytes() > 0) { return "the outbox of " + mailbox + " is not empty"; }
+            if (!pending.logTexts().isEmpty()) {
+                return mailbox + " has not logged " + pending.logTexts();
+            }
+            if (!mailbox.deletedByForce && !pending.sends().isEmpty()) {
+                return pending.sends().iterator().next() + " is not delivered";
+            }
+            if (!mailbox.deletedByForce && mailbox.state.getOutboxBytes() > 0) {
+                return "the outbox of " + mailbox + " is not empty";
+            }
         }
         return null;
     }

@@ -1,26 +1,28 @@
 package io.postrider.simulator.check;
 
-import java.util.ArrayList;
-import io.postrider.simulator.harness.ClusterSpec;
-import io.postrider.simulator.history.History;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
-import java.util.Set;
-import io.postrider.simulator.harness.SimulatedCluster;
-import java.util.function.Supplier;
 import io.postrider.simulator.environment.Violation;
-import java.util.EnumSet;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.History;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster whose history is recorded and checked as it grows. */
-public record CheckedCluster(SimulatedCluster cluster, History history, Set<Property> properties, List<Checker> checkers) {
+public record CheckedCluster(
+        SimulatedCluster cluster, History history, Set<Property> properties, List<Checker> checkers) {
     /** Creates a stopped cluster with the checkers of {@code properties}. */
     public static CheckedCluster create(Scheduler scheduler, ClusterSpec spec, Set<Property> properties) {
         SimulatedCluster cluster = new SimulatedCluster(scheduler, spec);
         History history = new History(cluster);
-        CoverageRecorder recorder = new CoverageRecorder(scheduler, cluster.getCoverage()); history.addListener(recorder); cluster.getNetwork().addFilter(recorder);
+        CoverageRecorder recorder = new CoverageRecorder(scheduler, cluster.getCoverage());
+        history.addListener(recorder);
+        cluster.getNetwork().addFilter(recorder);
         List<Checker> checkers = new ArrayList<>(List.of(
                 new OwnershipChecker(cluster, history),
                 new AtomicCommitChecker(cluster, history),
@@ -41,7 +43,9 @@ public record CheckedCluster(SimulatedCluster cluster, History history, Set<Prop
     }
 
     public void require(Property property, boolean condition, Supplier<String> detail) {
-        if (!condition && properties.contains(property)) { throw new Violation(property, detail.get()); }
+        if (!condition && properties.contains(property)) {
+            throw new Violation(property, detail.get());
+        }
     }
 
     /** Runs the cluster, which must be free of faults, until no checker and {@code otherWork} have anything left. */
@@ -49,10 +53,14 @@ public record CheckedCluster(SimulatedCluster cluster, History history, Set<Prop
         cluster.waitUntilNoProblem(() -> {
             String gap = cluster.findReplicationGap();
             String work = gap != null ? gap : otherWork.get();
-            if (work != null) { return Map.entry(Property.LIVENESS, work); }
+            if (work != null) {
+                return Map.entry(Property.LIVENESS, work);
+            }
             for (Checker checker : checkers) {
                 work = checker.findUnfinishedWork();
-                if (work != null) { return Map.entry(checker.property, work); }
+                if (work != null) {
+                    return Map.entry(checker.property, work);
+                }
             }
             return null;
         });

@@ -1,5 +1,18 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SentMessage;
+import io.postrider.simulator.history.ShadowShard;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 
 /** The first half of P1: an acknowledged message was synced on two machines, and no later state lacks it. */
@@ -8,7 +21,9 @@ final class DurabilityChecker extends Checker {
 
     private final Int2ObjectOpenHashMap<BitSet> syncedHostsByMessage = new Int2ObjectOpenHashMap<>();
 
-    DurabilityChecker(SimulatedCluster cluster, History history) { super(Property.P1, cluster, history); }
+    DurabilityChecker(SimulatedCluster cluster, History history) {
+        super(Property.P1, cluster, history);
+    }
 
     /** Finds message bodies in the raw bytes, so that the check relies on nothing that the store says. */
     @Override
@@ -16,9 +31,12 @@ final class DurabilityChecker extends Checker {
         byte[] bytes = content.array();
         int lastPosition = content.offset() + content.length() - TAG_BYTES;
         for (int position = content.offset(); position <= lastPosition; position++) {
-            if (bytes[position] == (byte) SentMessage.MARKER && LittleEndian.getLong(bytes, position) == SentMessage.MARKER) {
+            if (bytes[position] == (byte) SentMessage.MARKER
+                    && LittleEndian.getLong(bytes, position) == SentMessage.MARKER) {
                 int messageId = LittleEndian.getInt(bytes, position + Long.BYTES);
-                syncedHostsByMessage.computeIfAbsent(messageId, _ -> new BitSet()).set(host.getIndex());
+                syncedHostsByMessage
+                        .computeIfAbsent(messageId, _ -> new BitSet())
+                        .set(host.getIndex());
             }
         }
     }
@@ -35,14 +53,17 @@ final class DurabilityChecker extends Checker {
     public void onLeadershipAcquired(ObservedReplica replica, long term) {
         if (ShardIds.isDataShard(replica.getShardId())) {
             ShadowShard shadow = history.getShadow(replica.getShardId());
-            require(term < shadow.getAppliedTerm() || replica.getReplica().getStatus().lastLogIndex() >= shadow.getAppliedIndex(),
+            require(
+                    term < shadow.getAppliedTerm()
+                            || replica.getReplica().getStatus().lastLogIndex() >= shadow.getAppliedIndex(),
                     () -> replica + " leads term " + term + " without the committed entry " + shadow.getAppliedIndex());
         }
     }
 
     @Override
     public void onMailboxArrived(MailboxHistory mailbox, Mailbox arrived, int shardId) {
-        require(arrived.inbox.getNextOffset() >= mailbox.events.size(),
+        require(
+                arrived.inbox.getNextOffset() >= mailbox.events.size(),
                 () -> mailbox + " arrived without the events from offset " + arrived.inbox.getNextOffset());
     }
 }

@@ -1,5 +1,25 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The second half of P1: each group handles, or visibly skips, every event between its attach and its detach, in order.
  * A replacement must define the same handlers as the code that it replaces.
@@ -15,24 +35,36 @@ final class HandlingChecker extends Checker {
 
     private record Attempt(int messageId, String group) {}
 
-    HandlingChecker(SimulatedCluster cluster, History history) { super(Property.P1, cluster, history); }
+    HandlingChecker(SimulatedCluster cluster, History history) {
+        super(Property.P1, cluster, history);
+    }
 
     @Override
     void onRunExecuted(Run run) {
         ReceivedMessage message = run.getInvocation().message();
         if (message != null && run.hasFailed()) {
-            failureCounts.merge(new Attempt(history.identifyMessage(message.body()).id, run.getInvocation().definition().name()), 1, Integer::sum);
+            failureCounts.merge(
+                    new Attempt(
+                            history.identifyMessage(message.body()).id,
+                            run.getInvocation().definition().name()),
+                    1,
+                    Integer::sum);
         }
     }
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
-        if (!hasConsumer(acceptance.mailbox())) { retainedOffsets.putIfAbsent(acceptance.mailbox(), acceptance.record().offset()); }
+        if (!hasConsumer(acceptance.mailbox())) {
+            retainedOffsets.putIfAbsent(
+                    acceptance.mailbox(), acceptance.record().offset());
+        }
     }
 
     private static boolean hasConsumer(MailboxHistory mailbox) {
         for (Group group : mailbox.state.groups) {
-            if (!group.isDetaching()) { return true; }
+            if (!group.isDetaching()) {
+                return true;
+            }
         }
         return mailbox.state.subscriptions.stream().anyMatch(subscription -> !subscription.temporary());
     }
@@ -46,7 +78,9 @@ final class HandlingChecker extends Checker {
     public void onGroupAttached(GroupHistory group) {
         MailboxHistory mailbox = group.mailbox;
         long expectedOffset = retainedOffsets.getOrDefault(mailbox, (long) mailbox.events.size());
-        require(group.startOffset == expectedOffset, () -> group + " starts at offset " + group.startOffset + ", expected " + expectedOffset);
+        require(
+                group.startOffset == expectedOffset,
+                () -> group + " starts at offset " + group.startOffset + ", expected " + expectedOffset);
         nextOffsets.put(group, (int) group.startOffset);
     }
 
@@ -54,7 +88,12 @@ final class HandlingChecker extends Checker {
     public void onRunCommitted(GroupHistory group, Run run) {
         Invocation invocation = run.getInvocation();
         switch (invocation.handler()) {
-            case MESSAGE -> consumeEvent(group, Handler.MESSAGE, history.identifyMessage(Objects.requireNonNull(invocation.message()).body()));
+            case MESSAGE ->
+                consumeEvent(
+                        group,
+                        Handler.MESSAGE,
+                        history.identifyMessage(
+                                Objects.requireNonNull(invocation.message()).body()));
             case ARRIVAL, FAILOVER -> consumeEvent(group, invocation.handler(), null);
             default -> {}
         }
@@ -66,7 +105,10 @@ final class HandlingChecker extends Checker {
             case "onMessage" -> {
                 SentMessage message = history.identifyMessage(letter);
                 int failureCount = failureCounts.getOrDefault(new Attempt(message.id, letter.group()), 0);
-                require(failureCount >= MAX_ATTEMPTS, () -> "group " + letter.group() + " skipped " + message + " after " + failureCount + " failures");
+                require(
+                        failureCount >= MAX_ATTEMPTS,
+                        () -> "group " + letter.group() + " skipped " + message + " after " + failureCount
+                                + " failures");
                 consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
             }
             case "onArrival" -> consumeEvent(mailbox.getGroup(letter.group()), Handler.ARRIVAL, null);
@@ -78,8 +120,10 @@ final class HandlingChecker extends Checker {
     private void consumeEvent(GroupHistory group, Handler kind, @Nullable SentMessage message) {
         MailboxHistory.AcceptedEvent event = new MailboxHistory.AcceptedEvent(kind, message);
         int offset = findDueOffset(group);
-        require(offset >= 0 && group.mailbox.events.get(offset).equals(event),
-                () -> group + " consumed " + event + ", expected " + (offset < 0 ? "nothing" : describeEvent(group, offset)));
+        require(
+                offset >= 0 && group.mailbox.events.get(offset).equals(event),
+                () -> group + " consumed " + event + ", expected "
+                        + (offset < 0 ? "nothing" : describeEvent(group, offset)));
         nextOffsets.put(group, offset + 1);
     }
 
@@ -89,7 +133,9 @@ final class HandlingChecker extends Checker {
         long endOffset = Math.min(events.size(), group.state.getDetachOffset());
         for (int offset = Objects.requireNonNull(nextOffsets.get(group)); offset < endOffset; offset++) {
             Handler kind = events.get(offset).kind();
-            if (kind != Handler.TIMER && group.state.definition.code().hasHandler(kind)) { return offset; }
+            if (kind != Handler.TIMER && group.state.definition.code().hasHandler(kind)) {
+                return offset;
+            }
         }
         return -1;
     }
@@ -106,10 +152,13 @@ final class HandlingChecker extends Checker {
     }
 
     @Override
-    @Nullable String findUnfinishedWork() {
+    @Nullable
+    String findUnfinishedWork() {
         for (GroupHistory group : nextOffsets.keySet()) {
             int offset = findDueOffset(group);
-            if (offset >= 0 && !group.mailbox.deletedByForce) { return group + " has not handled " + describeEvent(group, offset); }
+            if (offset >= 0 && !group.mailbox.deletedByForce) {
+                return group + " has not handled " + describeEvent(group, offset);
+            }
         }
         return null;
     }

@@ -1,29 +1,53 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.simulator.engine.SimulatedEngine;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedNode;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.ShadowShard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** An idle cluster keeps nothing of finished moves, deleted mailboxes or removed replicas. */
 final class LeakChecker extends Checker {
     /** A message store keeps the page that it appends to and the page that it compacts into. */
     private static final int OPEN_PAGE_COUNT = 2;
 
-    LeakChecker(SimulatedCluster cluster, History history) { super(Property.LEAKS, cluster, history); }
+    LeakChecker(SimulatedCluster cluster, History history) {
+        super(Property.LEAKS, cluster, history);
+    }
 
     @Override
-    @Nullable String findUnfinishedWork() {
+    @Nullable
+    String findUnfinishedWork() {
         boolean hasMailboxes = false;
         for (ShadowShard shadow : history.getShadows()) {
             ShardState state = shadow.getState();
             hasMailboxes |= !state.getMailboxes().isEmpty();
-            if (state.reservations.size() + state.departures.size() + state.deletions.size() + state.closures.size() > 0) {
-                return "shard " + state.shardId + " keeps the reservations " + state.reservations.keySet() + ", departures "
-                        + state.departures.keySet() + ", deletions " + state.deletions.keySet() + " and closures " + state.closures;
+            if (state.reservations.size() + state.departures.size() + state.deletions.size() + state.closures.size()
+                    > 0) {
+                return "shard " + state.shardId + " keeps the reservations " + state.reservations.keySet()
+                        + ", departures " + state.departures.keySet() + ", deletions " + state.deletions.keySet()
+                        + " and closures " + state.closures;
             }
-            long inboxBytes = state.getMailboxes().stream().mapToLong(mailbox -> mailbox.inbox.getByteCount()).sum();
-            require(state.store.getLiveBytes() == inboxBytes, () -> "shard " + state.shardId + " stores " + state.store.getLiveBytes() + " bytes for inboxes of " + inboxBytes);
+            long inboxBytes = state.getMailboxes().stream()
+                    .mapToLong(mailbox -> mailbox.inbox.getByteCount())
+                    .sum();
+            require(
+                    state.store.getLiveBytes() == inboxBytes,
+                    () -> "shard " + state.shardId + " stores " + state.store.getLiveBytes() + " bytes for inboxes of "
+                            + inboxBytes);
         }
         for (SimulatedNode node : cluster.getNodes()) {
             String leak = findRemovedReplica(node);
             leak = leak != null || hasMailboxes ? leak : findMailboxResource(node);
-            if (leak != null) { return leak; }
+            if (leak != null) {
+                return leak;
+            }
         }
         return null;
     }
@@ -31,7 +55,9 @@ final class LeakChecker extends Checker {
     private @Nullable String findRemovedReplica(SimulatedNode node) {
         for (ObservedReplica replica : List.copyOf(node.getReplicas())) {
             ObservedReplica leader = cluster.findLeader(replica.getShardId());
-            if (leader == null || leader.getReplica().getMembership().voters().stream().noneMatch(voter -> voter.id() == node.getInfo().id())) {
+            if (leader == null
+                    || leader.getReplica().getMembership().voters().stream()
+                            .noneMatch(voter -> voter.id() == node.getInfo().id())) {
                 return replica + " is not a voter: " + replica.getReplica().getStatus();
             }
         }
@@ -39,11 +65,15 @@ final class LeakChecker extends Checker {
     }
 
     private static @Nullable String findMailboxResource(SimulatedNode node) {
-        long storeCount = node.getReplicas().stream().filter(replica -> ShardIds.isDataShard(replica.getShardId())).count();
+        long storeCount = node.getReplicas().stream()
+                .filter(replica -> ShardIds.isDataShard(replica.getShardId()))
+                .count();
         if (node.getPages().getAllocatedCount() > OPEN_PAGE_COUNT * storeCount) {
             return node + " has " + node.getPages().getAllocatedCount() + " pages for " + storeCount + " empty shards";
         }
-        int slotCount = node.getEngines().stream().mapToInt(SimulatedEngine::countLoadedSlots).sum();
+        int slotCount = node.getEngines().stream()
+                .mapToInt(SimulatedEngine::countLoadedSlots)
+                .sum();
         return slotCount == 0 ? null : node + " has " + slotCount + " live briefcases without a mailbox";
     }
 }

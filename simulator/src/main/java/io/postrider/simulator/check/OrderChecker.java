@@ -1,5 +1,21 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
 /** P2: a mailbox accepts each sender's messages once, in order and without gaps, and handlers see what it accepted. */
 final class OrderChecker extends Checker {
     private final Map<NamedChannel, SentMessage> lastNamedMessages = new HashMap<>();
@@ -9,13 +25,20 @@ final class OrderChecker extends Checker {
 
     private record OutboxRoute(long sourceMailboxId, String destination) {}
 
-    OrderChecker(SimulatedCluster cluster, History history) { super(Property.P2, cluster, history); }
+    OrderChecker(SimulatedCluster cluster, History history) {
+        super(Property.P2, cluster, history);
+    }
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
-        require(message.acceptance == null, () -> message + " was accepted again at offset " + acceptance.record().offset() + " of " + acceptance.mailbox());
+        require(
+                message.acceptance == null,
+                () -> message + " was accepted again at offset "
+                        + acceptance.record().offset() + " of " + acceptance.mailbox());
         require(message.mailbox.equals(acceptance.mailbox().name), () -> message + " reached " + acceptance.mailbox());
-        if (message.stream != null) { checkClientOrder(message, message.stream, acceptance); }
+        if (message.stream != null) {
+            checkClientOrder(message, message.stream, acceptance);
+        }
         GroupHistory source = message.origin == null ? null : history.findCommittingGroup(message.origin);
         if (source != null) {
             SentMessage expected = getQueue(source.mailbox, message.mailbox).poll();
@@ -29,18 +52,30 @@ final class OrderChecker extends Checker {
         SentMessage previous = stream.acceptedCount == 0 ? null : stream.messages.get(stream.acceptedCount - 1);
         String senderName = stream.sender.name;
         if (senderName != null) {
-            require(senderName.equals(acceptance.record().sender()), () -> message + " has the sender " + acceptance.record().sender());
-            SentMessage lastOfName = lastNamedMessages.put(new NamedChannel(acceptance.mailbox().id, senderName), message);
+            require(
+                    senderName.equals(acceptance.record().sender()),
+                    () -> message + " has the sender " + acceptance.record().sender());
+            SentMessage lastOfName =
+                    lastNamedMessages.put(new NamedChannel(acceptance.mailbox().id, senderName), message);
             SentMessage lastOfStream = previous;
-            require(previous == null || previous == lastOfName, () -> message + " follows " + lastOfName + " and not " + lastOfStream);
-            boolean hasExpired = previous == null && acceptance.record().sequence() == 1 && cluster.getSpec().canExpireChannelWithin(history.getNowMs());
+            require(
+                    previous == null || previous == lastOfName,
+                    () -> message + " follows " + lastOfName + " and not " + lastOfStream);
+            boolean hasExpired = previous == null
+                    && acceptance.record().sequence() == 1
+                    && cluster.getSpec().canExpireChannelWithin(history.getNowMs());
             previous = hasExpired ? null : lastOfName;
-            require(previous == null || !stream.sender.precedesSender(Objects.requireNonNull(previous.stream).sender),
+            require(
+                    previous == null || !stream.sender.precedesSender(Objects.requireNonNull(previous.stream).sender),
                     () -> message + " was accepted after its sender was fenced by " + lastOfName);
         }
-        long expectedSequence = previous == null ? 1 : Objects.requireNonNull(previous.acceptance).record().sequence() + 1;
-        require(acceptance.record().sequence() == expectedSequence,
-                () -> message + " has the sequence " + acceptance.record().sequence() + ", expected " + expectedSequence);
+        long expectedSequence = previous == null
+                ? 1
+                : Objects.requireNonNull(previous.acceptance).record().sequence() + 1;
+        require(
+                acceptance.record().sequence() == expectedSequence,
+                () -> message + " has the sequence " + acceptance.record().sequence() + ", expected "
+                        + expectedSequence);
     }
 
     @Override
@@ -55,7 +90,9 @@ final class OrderChecker extends Checker {
     @Override
     public void onRunCommitted(GroupHistory group, Run run) {
         for (Effect effect : run.getEffects()) {
-            if (effect instanceof Effect.Send send) { getQueue(group.mailbox, send.mailbox()).add(history.identifyMessage(send.body())); }
+            if (effect instanceof Effect.Send send) {
+                getQueue(group.mailbox, send.mailbox()).add(history.identifyMessage(send.body()));
+            }
         }
     }
 

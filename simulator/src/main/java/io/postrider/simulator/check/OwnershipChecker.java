@@ -1,5 +1,19 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** P4: one shard serves a mailbox, one node leads a shard in each term, and only that node's runs commit. */
 final class OwnershipChecker extends Checker {
     private final Map<ShardTerm, NodeInfo> leaders = new HashMap<>();
@@ -7,21 +21,28 @@ final class OwnershipChecker extends Checker {
 
     private record ShardTerm(int shardId, long term) {}
 
-    OwnershipChecker(SimulatedCluster cluster, History history) { super(Property.P4, cluster, history); }
+    OwnershipChecker(SimulatedCluster cluster, History history) {
+        super(Property.P4, cluster, history);
+    }
 
     @Override
     public void onLeadershipAcquired(ObservedReplica replica, long term) {
-        NodeInfo previous = leaders.put(new ShardTerm(replica.getShardId(), term), replica.getNode().getInfo());
+        NodeInfo previous = leaders.put(
+                new ShardTerm(replica.getShardId(), term), replica.getNode().getInfo());
         require(previous == null, () -> replica + " leads term " + term + ", which " + previous + " already led");
     }
 
     @Override
-    public void onCommandCommitted(int shardId, long term, Command command) { committingLeader = leaders.get(new ShardTerm(shardId, term)); }
+    public void onCommandCommitted(int shardId, long term, Command command) {
+        committingLeader = leaders.get(new ShardTerm(shardId, term));
+    }
 
     @Override
     public void onRunCommitted(GroupHistory group, Run run) {
         NodeInfo node = run.getInvocation().node();
-        require(node.equals(committingLeader), () -> run + " ran on " + node + " and was committed by " + committingLeader);
+        require(
+                node.equals(committingLeader),
+                () -> run + " ran on " + node + " and was committed by " + committingLeader);
     }
 
     @Override
@@ -32,17 +53,26 @@ final class OwnershipChecker extends Checker {
 
     @Override
     public void onMailboxArrived(MailboxHistory mailbox, Mailbox arrived, int shardId) {
-        require(mailbox.phase == MailboxHistory.Phase.DEPARTED,
-                () -> "shard " + shardId + " serves " + mailbox + ", which is " + mailbox.phase + " on shard " + mailbox.shardId);
-        require(arrived.epoch == mailbox.state.epoch + 1,
-                () -> "shard " + shardId + " serves " + mailbox + " in epoch " + arrived.epoch + " after epoch " + mailbox.state.epoch + " departed");
+        require(
+                mailbox.phase == MailboxHistory.Phase.DEPARTED,
+                () -> "shard " + shardId + " serves " + mailbox + ", which is " + mailbox.phase + " on shard "
+                        + mailbox.shardId);
+        require(
+                arrived.epoch == mailbox.state.epoch + 1,
+                () -> "shard " + shardId + " serves " + mailbox + " in epoch " + arrived.epoch + " after epoch "
+                        + mailbox.state.epoch + " departed");
     }
 
     @Override
-    @Nullable String findUnfinishedWork() {
+    @Nullable
+    String findUnfinishedWork() {
         for (MailboxHistory mailbox : history.mailboxes.values()) {
-            if (mailbox.phase == MailboxHistory.Phase.DEPARTED) { return mailbox + " left shard " + mailbox.shardId + " and has no owner"; }
-            if (mailbox.phase == MailboxHistory.Phase.SERVED && !mailbox.state.moves.isEmpty()) { return mailbox + " has not finished " + mailbox.state.moves; }
+            if (mailbox.phase == MailboxHistory.Phase.DEPARTED) {
+                return mailbox + " left shard " + mailbox.shardId + " and has no owner";
+            }
+            if (mailbox.phase == MailboxHistory.Phase.SERVED && !mailbox.state.moves.isEmpty()) {
+                return mailbox + " has not finished " + mailbox.state.moves;
+            }
         }
         return null;
     }

@@ -1,5 +1,20 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** P3 for timers: a committed timer expires once, not early, and not after it was cancelled or set again. */
 final class TimerChecker extends Checker {
     private static final String SUBJECT_PREFIX = "onTimer ";
@@ -10,14 +25,21 @@ final class TimerChecker extends Checker {
 
     private record PendingTimer(long earliestMs, long repeatMs) {}
 
-    TimerChecker(SimulatedCluster cluster, History history) { super(Property.P3, cluster, history); }
+    TimerChecker(SimulatedCluster cluster, History history) {
+        super(Property.P3, cluster, history);
+    }
 
     @Override
     public void onRunCommitted(GroupHistory group, Run run) {
-        if (run.getInvocation().handler() == Handler.TIMER) { expireTimer(new TimerKey(group, run.getInvocation().timerName()), run.getStartMs()); }
+        if (run.getInvocation().handler() == Handler.TIMER) {
+            expireTimer(new TimerKey(group, run.getInvocation().timerName()), run.getStartMs());
+        }
         for (Effect effect : run.getEffects()) {
             switch (effect) {
-                case Effect.SetTimer set -> timers.put(new TimerKey(group, set.name()), new PendingTimer(run.getStartMs() + set.delayMs(), set.repeat() ? set.delayMs() : 0));
+                case Effect.SetTimer set ->
+                    timers.put(
+                            new TimerKey(group, set.name()),
+                            new PendingTimer(run.getStartMs() + set.delayMs(), set.repeat() ? set.delayMs() : 0));
                 case Effect.CancelTimer cancel -> timers.remove(new TimerKey(group, cancel.name()));
                 default -> {}
             }
@@ -27,20 +49,28 @@ final class TimerChecker extends Checker {
     @Override
     public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
         if (letter.subject().startsWith(SUBJECT_PREFIX)) {
-            expireTimer(new TimerKey(mailbox.getGroup(letter.group()), letter.subject().substring(SUBJECT_PREFIX.length())), history.getNowMs());
+            expireTimer(
+                    new TimerKey(
+                            mailbox.getGroup(letter.group()), letter.subject().substring(SUBJECT_PREFIX.length())),
+                    history.getNowMs());
         }
     }
 
     private void expireTimer(TimerKey key, long timeMs) {
         require(timers.containsKey(key), () -> key + " expired although it is not set");
         PendingTimer timer = Objects.requireNonNull(timers.remove(key));
-        require(timeMs >= timer.earliestMs() || cluster.getNetwork().getHosts().stream().anyMatch(Host::hasClockJumped),
+        require(
+                timeMs >= timer.earliestMs()
+                        || cluster.getNetwork().getHosts().stream().anyMatch(Host::hasClockJumped),
                 () -> key + " expired at " + timeMs + " ms, before " + timer.earliestMs() + " ms");
-        if (timer.repeatMs() > 0) { timers.put(key, new PendingTimer(timer.earliestMs() + timer.repeatMs(), timer.repeatMs())); }
+        if (timer.repeatMs() > 0) {
+            timers.put(key, new PendingTimer(timer.earliestMs() + timer.repeatMs(), timer.repeatMs()));
+        }
     }
 
     @Override
-    @Nullable String findUnfinishedWork() {
+    @Nullable
+    String findUnfinishedWork() {
         timers.keySet().removeIf(key -> key.group().removed || key.group().mailbox.deletedByForce);
         return timers.isEmpty() ? null : timers.entrySet().iterator().next() + " has not expired";
     }

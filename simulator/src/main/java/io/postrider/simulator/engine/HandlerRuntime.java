@@ -25,7 +25,8 @@ public final class HandlerRuntime {
 
     final Scheduler scheduler;
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
-    EngineFaults faults = EngineFaults.NONE; boolean vetoed;
+    EngineFaults faults = EngineFaults.NONE;
+    boolean vetoed;
 
     private final Map<ByteBuffer, Run> producers = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
@@ -61,9 +62,11 @@ public final class HandlerRuntime {
     }
 
     /** Returns whether any controller has refused a request. */
-public boolean hasVetoed() { return vetoed; }
+    public boolean hasVetoed() {
+        return vetoed;
+    }
 
-public List<Run> getRuns() {
+    public List<Run> getRuns() {
         return runs;
     }
 

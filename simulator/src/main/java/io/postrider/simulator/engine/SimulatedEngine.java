@@ -1,16 +1,17 @@
 package io.postrider.simulator.engine;
 
-import java.util.Objects;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
+import io.postrider.protocol.client.Call;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,8 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
             for (Call call : calls) {
                 reasons.add(call.source().contains(call.hook()) ? "the controller refuses " + call.hook() : null);
             }
-            runtime.vetoed |= reasons.stream().anyMatch(Objects::nonNull); callback.accept(reasons);
+            runtime.vetoed |= reasons.stream().anyMatch(Objects::nonNull);
+            callback.accept(reasons);
         });
     }
 

@@ -9,7 +9,8 @@ public final class Host {
     long wallClockOffsetMs;
     boolean powered = true;
 
-    private final String name; private boolean clockJumped;
+    private final String name;
+    private boolean clockJumped;
 
     Host(int index, String name) {
         this.index = index;
@@ -25,9 +26,13 @@ public final class Host {
     }
 
     public void setWallClockOffsetMs(long offsetMs) {
-        wallClockOffsetMs = offsetMs; clockJumped |= offsetMs != 0; }
+        wallClockOffsetMs = offsetMs;
+        clockJumped |= offsetMs != 0;
+    }
 
-public boolean hasClockJumped() { return clockJumped; }
+    public boolean hasClockJumped() {
+        return clockJumped;
+    }
 
     /** A host without power does not even refuse connections. */
     public void setPowered(boolean powered) {

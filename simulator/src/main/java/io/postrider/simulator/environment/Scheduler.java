@@ -14,16 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
     public static final long NANOS_PER_MS = 1_000_000;
 
-    
-
-private final PriorityQueue<Event> queue = new PriorityQueue<>();
+    private final PriorityQueue<Event> queue = new PriorityQueue<>();
     private final SplittableRandom random;
     private @Nullable Consumer<String> traceOutput;
     private @Nullable SimulatedProcess currentProcess;
     private long nowNanos;
     private long nextSequence;
     private long eventCount;
-    private long digest; private long maxEventCount = Long.MAX_VALUE;
+    private long digest;
+    private long maxEventCount = Long.MAX_VALUE;
 
     public Scheduler(long seed) {
         random = new SplittableRandom(seed);
@@ -59,9 +58,11 @@ private final PriorityQueue<Event> queue = new PriorityQueue<>();
     }
 
     /** Makes the run fail after this many events. */
-public void setMaxEventCount(long count) { maxEventCount = count; }
+    public void setMaxEventCount(long count) {
+        maxEventCount = count;
+    }
 
-/** Returns a hash of all event times, frames and disk writes so far. */
+    /** Returns a hash of all event times, frames and disk writes so far. */
     public long getDigest() {
         return digest;
     }
@@ -72,9 +73,12 @@ public void setMaxEventCount(long count) { maxEventCount = count; }
 
     /** Schedules a task that belongs to no process, so that no crash or pause affects it. */
     public Cancellable scheduleMs(long delayMs, Runnable task) {
-        return scheduleMicros(delayMs * 1000, task); }
+        return scheduleMicros(delayMs * 1000, task);
+    }
 
-public Cancellable scheduleMicros(long delayMicros, Runnable task) { return scheduleAt(nowNanos + delayMicros * 1000, null, task); }
+    public Cancellable scheduleMicros(long delayMicros, Runnable task) {
+        return scheduleAt(nowNanos + delayMicros * 1000, null, task);
+    }
 
     Cancellable scheduleAt(long timeNanos, @Nullable SimulatedProcess process, Runnable task) {
         Event event = new Event(process, task);
@@ -90,9 +94,10 @@ public Cancellable scheduleMicros(long delayMicros, Runnable task) { return sche
 
     /** Runs events until {@code condition} holds, and returns false if {@code timeoutMs} passes first. */
     public boolean runUntil(BooleanSupplier condition, long timeoutMs) {
-        return runEvents(condition, nowNanos + timeoutMs * NANOS_PER_MS); }
+        return runEvents(condition, nowNanos + timeoutMs * NANOS_PER_MS);
+    }
 
-private boolean runEvents(BooleanSupplier condition, long deadlineNanos) {
+    private boolean runEvents(BooleanSupplier condition, long deadlineNanos) {
         TraceLogger.SCHEDULER.set(this);
         try {
             while (!condition.getAsBoolean()) {
@@ -110,9 +115,12 @@ private boolean runEvents(BooleanSupplier condition, long deadlineNanos) {
     }
 
     public void runFor(long durationMs) {
-        runForMicros(durationMs * 1000); }
+        runForMicros(durationMs * 1000);
+    }
 
-public void runForMicros(long durationMicros) { runEvents(() -> false, nowNanos + durationMicros * 1000); }
+    public void runForMicros(long durationMicros) {
+        runEvents(() -> false, nowNanos + durationMicros * 1000);
+    }
 
     private void runEvent(Event event) {
         Runnable task = event.task;
@@ -121,7 +129,9 @@ public void runForMicros(long durationMicros) { runEvents(() -> false, nowNanos 
         }
         nowNanos = event.timeNanos;
         if (event.process == null || event.process.admitEvent(event)) {
-            if (++eventCount > maxEventCount) { throw new Violation(Property.LIVENESS, "a busy loop exceeded " + maxEventCount + " events"); }
+            if (++eventCount > maxEventCount) {
+                throw new Violation(Property.LIVENESS, "a busy loop exceeded " + maxEventCount + " events");
+            }
             updateDigest(nowNanos);
             currentProcess = event.process;
             task.run();

@@ -25,7 +25,8 @@ public final class SimulatedDisk implements Disk {
     private Observer observer = new Observer() {};
     private byte[] watermark = new byte[0];
     private long capacityBytes = UNLIMITED_BYTES;
-    private int openFileCount; private int refusedWriteCount;
+    private int openFileCount;
+    private int refusedWriteCount;
     private boolean nextSyncFails;
 
     /** Sees the operations on a disk. */
@@ -113,9 +114,11 @@ public final class SimulatedDisk implements Disk {
         return usedBytes;
     }
 
-    public int getRefusedWriteCount() { return refusedWriteCount; }
+    public int getRefusedWriteCount() {
+        return refusedWriteCount;
+    }
 
-public int getOpenFileCount() {
+    public int getOpenFileCount() {
         return openFileCount;
     }
 
@@ -129,7 +132,8 @@ public int getOpenFileCount() {
         Inode inode = files.get(name);
         if (inode == null) {
             if (getFreeBytes() == 0) {
-                refusedWriteCount++; throw new DiskFullException("no space to create " + name);
+                refusedWriteCount++;
+                throw new DiskFullException("no space to create " + name);
             }
             inode = new Inode();
             changeName(new NameChange(name, inode, false));
@@ -225,7 +229,8 @@ public int getOpenFileCount() {
                     observer.onCrashPoint();
                 }
                 if (length < part.length()) {
-                    refusedWriteCount++; throw new DiskFullException("no space to extend a file beyond " + maxSize + " bytes");
+                    refusedWriteCount++;
+                    throw new DiskFullException("no space to extend a file beyond " + maxSize + " bytes");
                 }
                 partPosition += length;
             }

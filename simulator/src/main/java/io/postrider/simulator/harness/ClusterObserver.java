@@ -1,5 +1,11 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.protocol.codec.Slice;
+import io.postrider.simulator.environment.Host;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Sees what the live processes of a cluster do. */
 public interface ClusterObserver {
     /** Runs before {@code replica} applies the entry, so a crash injected here precedes all of its consequences. */

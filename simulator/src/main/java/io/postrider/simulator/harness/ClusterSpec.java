@@ -1,29 +1,48 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.core.shard.ShardSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.core.shard.ShardSettings;
+import io.postrider.server.node.NodeSettings;
+
 /** The topology and settings of a simulated cluster. Machine {@code i} is in site {@code i % siteCount}. */
 public record ClusterSpec(
-        int machineCount, int nodesPerMachine, int loopCount, int siteCount, Limits limits, NodeSettings settings, int pageBytes) {
+        int machineCount,
+        int nodesPerMachine,
+        int loopCount,
+        int siteCount,
+        Limits limits,
+        NodeSettings settings,
+        int pageBytes) {
     /** Returns production settings, except that log segments and pages are small. */
     public static ClusterSpec ofMachines(int machineCount) {
         NodeSettings defaults = NodeSettings.DEFAULT;
-        NodeSettings settings =
-                new NodeSettings(defaults.shard(), ReplicationSettings.TINY, defaults.repairDelayMs(), defaults.warmUpMs());
+        NodeSettings settings = new NodeSettings(
+                defaults.shard(), ReplicationSettings.TINY, defaults.repairDelayMs(), defaults.warmUpMs());
         return new ClusterSpec(machineCount, 1, 1, machineCount, Limits.DEFAULT, settings, 1024);
     }
 
     /** Returns whether a channel can reach the idle limit in {@code durationMs}, with a margin for failovers. */
-public boolean canExpireChannelWithin(long durationMs) { return durationMs >= (long) settings.shard().sweepPeriodMs() * limits.idleChannelMinutes() / 2; }
+    public boolean canExpireChannelWithin(long durationMs) {
+        return durationMs >= (long) settings.shard().sweepPeriodMs() * limits.idleChannelMinutes() / 2;
+    }
 
-public ClusterSpec withQueueLimits(long maxBacklogBytes, long maxOutboxBytes, int idleChannelMinutes) {
-Limits newLimits = new Limits(limits.maxMessageBytes(), limits.maxNestingDepth(), limits.maxNameBytes(), limits.maxBriefcaseBytes(), limits.handlerTimeoutMs(), maxBacklogBytes, maxOutboxBytes, idleChannelMinutes);
+    public ClusterSpec withQueueLimits(long maxBacklogBytes, long maxOutboxBytes, int idleChannelMinutes) {
+        Limits newLimits = new Limits(
+                limits.maxMessageBytes(),
+                limits.maxNestingDepth(),
+                limits.maxNameBytes(),
+                limits.maxBriefcaseBytes(),
+                limits.handlerTimeoutMs(),
+                maxBacklogBytes,
+                maxOutboxBytes,
+                idleChannelMinutes);
         return new ClusterSpec(machineCount, nodesPerMachine, loopCount, siteCount, newLimits, settings, pageBytes);
     }
 
     public ClusterSpec withShardSettings(ShardSettings shard) {
-        NodeSettings newSettings = new NodeSettings(shard, settings.replication(), settings.repairDelayMs(), settings.warmUpMs());
+        NodeSettings newSettings =
+                new NodeSettings(shard, settings.replication(), settings.repairDelayMs(), settings.warmUpMs());
         return new ClusterSpec(machineCount, nodesPerMachine, loopCount, siteCount, limits, newSettings, pageBytes);
     }
 }

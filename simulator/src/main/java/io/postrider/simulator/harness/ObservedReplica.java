@@ -1,5 +1,19 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.core.log.ShardService;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.api.Replica;
+import io.postrider.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Reports the calls between a replica and its state machine, and asserts that both keep their contract. */
 public final class ObservedReplica implements ShardService {
     /** The applied index of a replica that has applied nothing since it was created or restored. */
@@ -23,18 +37,30 @@ public final class ObservedReplica implements ShardService {
         this.service = service;
     }
 
-    public SimulatedNode getNode() { return node; }
+    public SimulatedNode getNode() {
+        return node;
+    }
 
-    public int getShardId() { return shardId; }
+    public int getShardId() {
+        return shardId;
+    }
 
-    public Replica getReplica() { return Objects.requireNonNull(replica); }
+    public Replica getReplica() {
+        return Objects.requireNonNull(replica);
+    }
 
-    public long getAppliedIndex() { return appliedIndex; }
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
 
     /** Returns the term in which this replica believes that it leads, or 0. */
-    public long getLeaderTerm() { return leaderTerm; }
+    public long getLeaderTerm() {
+        return leaderTerm;
+    }
 
-    boolean isClosed() { return closed; }
+    boolean isClosed() {
+        return closed;
+    }
 
     /** Returns a snapshot of the current state, or null while the state machine cannot take one. */
     public @Nullable List<Slice> readSnapshot() {
@@ -103,7 +129,9 @@ public final class ObservedReplica implements ShardService {
         List<Consumer<List<Slice>>> receivers = new ArrayList<>();
         for (ClusterObserver observer : getObservers()) {
             Consumer<List<Slice>> receiver = observer.onSnapshotStarted(this);
-            if (receiver != null) { receivers.add(receiver); }
+            if (receiver != null) {
+                receivers.add(receiver);
+            }
         }
         SnapshotSource source = service.beginSnapshot();
         List<Slice> chunks = new ArrayList<>();
@@ -136,7 +164,9 @@ public final class ObservedReplica implements ShardService {
         SnapshotSink sink = service.beginRestore();
         return new SnapshotSink() {
             @Override
-            public void writeChunk(Slice chunk) { sink.writeChunk(chunk); }
+            public void writeChunk(Slice chunk) {
+                sink.writeChunk(chunk);
+            }
 
             @Override
             public void finish() {
@@ -152,10 +182,13 @@ public final class ObservedReplica implements ShardService {
 
     private void requireContract(boolean condition, String violation) {
         if (!condition || closed) {
-            throw new AssertionError("state machine contract, " + this + ": " + (closed ? "called after close" : violation));
+            throw new AssertionError(
+                    "state machine contract, " + this + ": " + (closed ? "called after close" : violation));
         }
     }
 
     @Override
-    public String toString() { return "shard " + shardId + " on " + node; }
+    public String toString() {
+        return "shard " + shardId + " on " + node;
+    }
 }

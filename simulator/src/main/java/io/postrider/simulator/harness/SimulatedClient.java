@@ -1,7 +1,14 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.routing.Router;
+import io.postrider.simulator.environment.Endpoint;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.SimulatedProcess;
+
 /** A client program on a host of its own. */
-public record SimulatedClient(Host host, SimulatedProcess process, Endpoint endpoint, Router router, ClusterClient operations) {
+public record SimulatedClient(
+        Host host, SimulatedProcess process, Endpoint endpoint, Router router, ClusterClient operations) {
     public void kill() {
         process.kill();
         endpoint.closeConnections();

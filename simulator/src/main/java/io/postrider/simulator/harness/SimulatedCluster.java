@@ -1,43 +1,48 @@
 package io.postrider.simulator.harness;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.client.ClusterClient;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.postrider.simulator.environment.Endpoint;
-import io.postrider.simulator.engine.HandlerRuntime;
-import java.util.HashSet;
-import io.postrider.simulator.environment.Host;
-import java.util.List;
-import java.util.Map;
-import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import io.postrider.simulator.environment.Property;
-import io.postrider.replication.api.ReplicaStatus;
-import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.environment.Endpoint;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.NetworkFaults;
+import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
-import java.util.Set;
 import io.postrider.simulator.environment.SimulatedLoop;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.environment.SimulatedProcess;
-import java.util.function.Supplier;
-import java.util.TreeMap;
 import io.postrider.simulator.environment.Violation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** A cluster of production nodes in a simulated environment. Equal seeds and equal calls give equal runs. */
 public final class SimulatedCluster {
     /** Long enough for an election, a repair and a client's longest backoff, several times over. */
     public static final long DEFAULT_TIMEOUT_MS = 300_000;
 
     private static final int SEED_COUNT = 3;
-    private static final int REPLICA_COUNT = 3;
+    
     private static final long POLL_PERIOD_MS = 50;
 
     final List<ClusterObserver> observers = new ArrayList<>();
 
-    private final Scheduler scheduler;
+    FailureDomain failureDomain = FailureDomain.MACHINE;
+
+private final Scheduler scheduler;
     private final ClusterSpec spec;
     private final SimulatedNetwork network;
     private final HandlerRuntime handlers;
@@ -54,7 +59,9 @@ public final class SimulatedCluster {
         handlers = new HandlerRuntime(scheduler);
         for (int index = 0; index < spec.machineCount(); index++) {
             NodeInfo info = addMachine().getNodes().getFirst().getInfo();
-            if (index < SEED_COUNT) { seeds.add(new NodeInfo(0, info.host(), info.port(), 1, "", "", "")); }
+            if (index < SEED_COUNT) {
+                seeds.add(new NodeInfo(0, info.host(), info.port(), 1, "", "", ""));
+            }
         }
     }
 
@@ -66,34 +73,54 @@ public final class SimulatedCluster {
         return cluster;
     }
 
-    public Scheduler getScheduler() { return scheduler; }
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
 
-    public ClusterSpec getSpec() { return spec; }
+    public ClusterSpec getSpec() {
+        return spec;
+    }
 
-    public SimulatedNetwork getNetwork() { return network; }
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
 
-    public HandlerRuntime getHandlers() { return handlers; }
+    public HandlerRuntime getHandlers() {
+        return handlers;
+    }
 
-    public Coverage getCoverage() { return coverage; }
+    public Coverage getCoverage() {
+        return coverage;
+    }
 
-    public List<SimulatedMachine> getMachines() { return machines; }
+    public List<SimulatedMachine> getMachines() {
+        return machines;
+    }
 
     public List<SimulatedNode> getNodes() {
         return machines.stream().flatMap(machine -> machine.getNodes().stream()).toList();
     }
 
-    List<NodeInfo> getSeeds() { return seeds; }
+    /** Returns the addresses that nodes and clients get when they start. A caller may change the list. */
+public List<NodeInfo> getSeeds() { return seeds; }
 
-    public void addObserver(ClusterObserver observer) { observers.add(observer); }
+public void setFailureDomain(FailureDomain failureDomain) { this.failureDomain = failureDomain; }
+
+    public void addObserver(ClusterObserver observer) {
+        observers.add(observer);
+    }
 
     /** Adds a machine without starting it. */
-    public SimulatedMachine addMachine() {
-        SimulatedMachine machine = new SimulatedMachine(this, machines.size());
+    public SimulatedMachine addMachine() { return addMachine("region-0", "site-" + (machines.size() % spec.siteCount())); }
+
+public SimulatedMachine addMachine(String region, String site) { SimulatedMachine machine = new SimulatedMachine(this, "machine-" + machines.size(), region, site);
         machines.add(machine);
         return machine;
     }
 
-    public void startMachines() { machines.forEach(SimulatedMachine::start); }
+    public void startMachines() {
+        machines.forEach(SimulatedMachine::start);
+    }
 
     public SimulatedClient addClient(Role role) {
         Host host = network.addHost("client-" + clientCount++);
@@ -115,7 +142,8 @@ public final class SimulatedCluster {
         Map<Integer, List<ObservedReplica>> replicas = new TreeMap<>();
         for (SimulatedNode node : getNodes()) {
             for (ObservedReplica replica : node.getReplicas()) {
-                replicas.computeIfAbsent(replica.getShardId(), _ -> new ArrayList<>()).add(replica);
+                replicas.computeIfAbsent(replica.getShardId(), _ -> new ArrayList<>())
+                        .add(replica);
             }
         }
         return replicas;
@@ -127,8 +155,10 @@ public final class SimulatedCluster {
     }
 
     private static @Nullable ObservedReplica findLeader(List<ObservedReplica> replicas) {
-        return replicas.stream().filter(replica -> replica.getLeaderTerm() > 0)
-                .max(Comparator.comparingLong(ObservedReplica::getLeaderTerm)).orElse(null);
+        return replicas.stream()
+                .filter(replica -> replica.getLeaderTerm() > 0)
+                .max(Comparator.comparingLong(ObservedReplica::getLeaderTerm))
+                .orElse(null);
     }
 
     /** Returns why the cluster is not ready to lose a machine, or null if it is. */
@@ -139,36 +169,56 @@ public final class SimulatedCluster {
             }
         }
         for (List<ObservedReplica> replicas : groupReplicasByShard().values()) {
-            if (!isFullyReplicated(replicas)) { return "shard " + replicas.getFirst().getShardId() + " lacks a leader or a current replica"; }
+            if (!isFullyReplicated(replicas)) {
+                return "shard " + replicas.getFirst().getShardId() + " lacks a leader or a current replica";
+            }
         }
         return null;
     }
 
     private static boolean isFullyReplicated(List<ObservedReplica> replicas) {
         ObservedReplica leader = findLeader(replicas);
-        if (leader == null) { return false; }
-        Set<SimulatedMachine> currentMachines = new HashSet<>(List.of(leader.getNode().getMachine()));
+        if (leader == null) {
+            return false;
+        }
+        Set<SimulatedMachine> currentMachines =
+                new HashSet<>(List.of(leader.getNode().getMachine()));
         ReplicaStatus leaderStatus = leader.getReplica().getStatus();
         for (ObservedReplica replica : replicas) {
             long nodeId = replica.getNode().getInfo().id();
             ReplicaStatus status = replica.getReplica().getStatus();
-            if (status.role() == ReplicaStatus.ReplicaRole.FOLLOWER && status.term() == leaderStatus.term()
+            if (status.role() == ReplicaStatus.ReplicaRole.FOLLOWER
+                    && status.term() == leaderStatus.term()
                     && leader.getReplica().getMembership().voters().stream().anyMatch(voter -> voter.id() == nodeId)
-                    && leaderStatus.followers().stream().anyMatch(follower -> follower.node().id() == nodeId && follower.isCaughtUp())) {
+                    && leaderStatus.followers().stream()
+                            .anyMatch(follower -> follower.node().id() == nodeId && follower.isCaughtUp())) {
                 currentMachines.add(replica.getNode().getMachine());
             }
         }
-        return currentMachines.size() >= Math.max(REPLICA_COUNT, leader.getReplica().getMembership().voters().size());
+        return currentMachines.size()
+                >= Math.max(Membership.REPLICA_COUNT,
+                        leader.getReplica().getMembership().voters().size());
     }
 
-    public void waitUntilReplicated() { waitUntilNoProblem(() -> { String gap = findReplicationGap(); return gap == null ? null : Map.entry(Property.LIVENESS, gap); }); }
+    public void waitUntilReplicated() {
+        waitUntilNoProblem(() -> {
+            String gap = findReplicationGap();
+            return gap == null ? null : Map.entry(Property.LIVENESS, gap);
+        });
+    }
 
     /** Runs until {@code problem}, which is polled, returns null. Otherwise reports its last value as a violation. */
     public void waitUntilNoProblem(Supplier<Map.@Nullable Entry<Property, String>> problem) {
         long deadlineMs = scheduler.getNowMs() + DEFAULT_TIMEOUT_MS;
         for (var current = problem.get(); current != null; current = problem.get()) {
-            if (scheduler.getNowMs() > deadlineMs) { getNodes().forEach(node -> node.getReplicas().forEach(replica -> scheduler.trace(() -> replica + ": " + replica.getReplica().getStatus() + " " + replica.getReplica().getMembership())));
-throw new Violation(current.getKey(), current.getValue()); }
+            if (scheduler.getNowMs() > deadlineMs) {
+                getNodes()
+                        .forEach(node -> node.getReplicas()
+                                .forEach(replica -> scheduler.trace(() ->
+                                        replica + ": " + replica.getReplica().getStatus() + " "
+                                                + replica.getReplica().getMembership())));
+                throw new Violation(current.getKey(), current.getValue());
+            }
             scheduler.runFor(POLL_PERIOD_MS);
         }
     }

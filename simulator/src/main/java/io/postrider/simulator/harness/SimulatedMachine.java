@@ -1,52 +1,84 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** A failure domain: a host and its nodes. */
 public final class SimulatedMachine {
     public static final long NORMAL_DISK_LATENCY_NANOS = 2 * Scheduler.NANOS_PER_MS;
 
-    private static final int FIRST_PORT = 7000;
+    /** The situation under which the coverage counts {@link #cutPower}. */
+public static final String POWER_LOSS = "power loss";
+
+private static final int FIRST_PORT = 7000;
 
     private final SimulatedCluster cluster;
     private final Host host;
-    private final int index;
+    private final String region; private final String site;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private long maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
     private int createdNodeCount;
     private int remainingCrashPoints;
     private Runnable crash = () -> {};
 
-    SimulatedMachine(SimulatedCluster cluster, int index) {
+    SimulatedMachine(SimulatedCluster cluster, String name, String region, String site) {
         this.cluster = cluster;
-        this.index = index;
-        host = cluster.getNetwork().addHost("machine-" + index);
-        installEmptyDisk();
+        this.region = region; this.site = site;
+        host = cluster.getNetwork().addHost(name);
+        createNodes(); }
+
+    public Host getHost() {
+        return host;
     }
 
-    public Host getHost() { return host; }
+    public String getName() {
+        return host.getName();
+    }
 
-    public String getName() { return host.getName(); }
-
-    public String getSite() { return "site-" + (index % cluster.getSpec().siteCount()); }
+    public String getSite() {
+        return site;
+    }
 
     /** Returns no node after {@link #destroy}. */
-    public List<SimulatedNode> getNodes() { return nodes; }
+    public List<SimulatedNode> getNodes() {
+        return nodes;
+    }
 
-    long getMaxDiskLatencyNanos() { return maxDiskLatencyNanos; }
+    long getMaxDiskLatencyNanos() {
+        return maxDiskLatencyNanos;
+    }
 
-    public void setMaxDiskLatencyNanos(long latencyNanos) { maxDiskLatencyNanos = latencyNanos; }
+    public void setMaxDiskLatencyNanos(long latencyNanos) {
+        maxDiskLatencyNanos = latencyNanos;
+    }
 
     /** Starts the nodes that are not running. */
-    public void start() { nodes.forEach(SimulatedNode::start); }
+    public void start() {
+        nodes.forEach(SimulatedNode::start);
+    }
 
-    public void kill() { nodes.forEach(SimulatedNode::kill); }
+    public void kill() {
+        nodes.forEach(SimulatedNode::kill);
+    }
 
-    public void pause() { nodes.forEach(SimulatedNode::pause); }
+    public void pause() {
+        nodes.forEach(SimulatedNode::pause);
+    }
 
-    public void resume() { nodes.forEach(SimulatedNode::resume); }
+    public void resume() {
+        nodes.forEach(SimulatedNode::resume);
+    }
 
     /** Stops all nodes without closing their connections, and loses a random part of their unsynced writes. */
     public void cutPower() {
-        host.setPowered(false);
+        host.setPowered(false); cluster.getCoverage().count(POWER_LOSS);
         for (SimulatedNode node : nodes) {
             node.kill();
             node.getDisks().replaceAll(SimulatedDisk::copyAfterPowerLoss);
@@ -61,11 +93,13 @@ public final class SimulatedMachine {
 
     /** Replaces the nodes with new, stopped ones at the same addresses. */
     public void installEmptyDisk() {
-        destroy();
-        ClusterSpec spec = cluster.getSpec();
+        destroy(); createNodes(); }
+
+private void createNodes() { ClusterSpec spec = cluster.getSpec();
         for (int nodeIndex = 0; nodeIndex < spec.nodesPerMachine(); nodeIndex++) {
             long nodeId = cluster.getScheduler().getRandom().nextLong(1, 1L << 48);
-            NodeInfo info = new NodeInfo(nodeId, getName(), FIRST_PORT + nodeIndex, spec.loopCount(), "region-0", getSite(), getName());
+            NodeInfo info = new NodeInfo(
+                    nodeId, getName(), FIRST_PORT + nodeIndex, spec.loopCount(), region, site, getName());
             nodes.add(new SimulatedNode(cluster, this, info, "m" + index + ".n" + createdNodeCount++));
         }
     }
@@ -73,7 +107,9 @@ public final class SimulatedMachine {
     /** Copies the disks now. The returned task cuts the power and puts the copies back. */
     public Runnable captureDiskImage() {
         Map<SimulatedNode, List<SimulatedDisk>> images = new LinkedHashMap<>();
-        nodes.forEach(node -> images.put(node, node.getDisks().stream().map(SimulatedDisk::copyAfterPowerLoss).toList()));
+        nodes.forEach(node -> images.put(
+                node,
+                node.getDisks().stream().map(SimulatedDisk::copyAfterPowerLoss).toList()));
         return () -> {
             cutPower();
             images.forEach((node, disks) -> {
@@ -94,7 +130,9 @@ public final class SimulatedMachine {
     }
 
     void passCrashPoint() {
-        if (remainingCrashPoints > 0 && --remainingCrashPoints == 0) { crash.run(); }
+        if (remainingCrashPoints > 0 && --remainingCrashPoints == 0) {
+            crash.run();
+        }
     }
 
     /** Ends every fault of this machine other than the loss of data. */
@@ -108,5 +146,7 @@ public final class SimulatedMachine {
     }
 
     @Override
-    public String toString() { return getName(); }
+    public String toString() {
+        return getName();
+    }
 }

@@ -1,10 +1,36 @@
 package io.postrider.simulator.harness;
 
+import java.io.IOException;
+import io.postrider.core.log.ShardService;
+import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.server.node.LoopEnvironment;
+import io.postrider.server.node.NodeConfig;
+import io.postrider.server.node.NodeRuntime;
+import io.postrider.server.node.ServiceFactory;
+import io.postrider.simulator.engine.SimulatedEngine;
+import io.postrider.simulator.environment.Endpoint;
+import io.postrider.simulator.environment.SimulatedDisk;
+import io.postrider.simulator.environment.SimulatedExecutor;
+import io.postrider.simulator.environment.SimulatedLoop;
+import io.postrider.simulator.environment.SimulatedPages;
+import io.postrider.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** A node's identity and disks, and the process that currently runs its {@link NodeRuntime}. */
 public final class SimulatedNode {
-    private final SimulatedCluster cluster;
+    private static final long RESTART_DELAY_MS = 1000;
+
+private final SimulatedCluster cluster;
     private final SimulatedMachine machine;
-    private final NodeInfo info;
+    
     private final String label;
     private final List<ObservedReplica> replicas = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
@@ -12,7 +38,7 @@ public final class SimulatedNode {
     private final List<SimulatedDisk> disks = new ArrayList<>();
     private @Nullable SimulatedProcess process;
     private @Nullable NodeRuntime runtime;
-    private SimulatedPages pages;
+    private SimulatedPages pages; private NodeInfo info;
 
     SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, NodeInfo info, String label) {
         this.cluster = cluster;
@@ -25,24 +51,47 @@ public final class SimulatedNode {
         }
     }
 
-    public NodeInfo getInfo() { return info; }
+    public NodeInfo getInfo() {
+        return info;
+    }
 
-    public SimulatedCluster getCluster() { return cluster; }
+    public SimulatedCluster getCluster() {
+        return cluster;
+    }
 
-    public SimulatedMachine getMachine() { return machine; }
+    public SimulatedMachine getMachine() {
+        return machine;
+    }
 
-    public NodeRuntime getRuntime() { return Objects.requireNonNull(runtime, "the node is not running"); }
+    public NodeRuntime getRuntime() {
+        return Objects.requireNonNull(runtime, "the node is not running");
+    }
 
-    public boolean isRunning() { return process != null; }
+    public boolean isRunning() {
+        return process != null;
+    }
 
-    public boolean isPaused() { return process != null && process.isPaused(); }
+    public boolean isPaused() {
+        return process != null && process.isPaused();
+    }
 
     /** Returns the directories of the event loops. While the node is stopped, a caller may replace them. */
-    public List<SimulatedDisk> getDisks() { return disks; }
+    public List<SimulatedDisk> getDisks() {
+        return disks;
+    }
 
-    public List<SimulatedEngine> getEngines() { return engines; }
+    /** Takes effect at the next start. */
+public void changePort(int port) { info = new NodeInfo(info.id(), info.host(), port, info.loopCount(), info.region(), info.site(), info.machine()); }
 
-    public SimulatedPages getPages() { return pages; }
+public List<Endpoint> getEndpoints() { return endpoints; }
+
+public List<SimulatedEngine> getEngines() {
+        return engines;
+    }
+
+    public SimulatedPages getPages() {
+        return pages;
+    }
 
     public List<ObservedReplica> getReplicas() {
         replicas.removeIf(ObservedReplica::isClosed);
@@ -51,29 +100,48 @@ public final class SimulatedNode {
 
     /** Starts a process on the node's disks, unless one is running. */
     public void start() {
-        if (process != null) { return; }
+        if (process != null) {
+            return;
+        }
         cluster.getScheduler().trace(() -> "starting " + this + " as " + info.getName());
         machine.getHost().setPowered(true);
         SimulatedProcess started = new SimulatedProcess(cluster.getScheduler(), machine.getHost(), label);
         process = started;
         ClusterSpec spec = cluster.getSpec();
         pages = new SimulatedPages(spec.pageBytes());
-        List<LoopEnvironment> loops = disks.stream().map(disk -> createLoop(started, disk)).toList();
+        List<LoopEnvironment> loops =
+                disks.stream().map(disk -> createLoop(started, disk)).toList();
         cluster.getNetwork().listen(info, List.copyOf(endpoints));
-        NodeConfig config = new NodeConfig(info, new ProcessInfo(1, label, ""), cluster.getSeeds(), FailureDomain.MACHINE,
-                new RequestValidator(spec.limits(), false), spec.settings());
+        NodeConfig config = new NodeConfig(
+                info,
+                new ProcessInfo(1, label, ""),
+                List.copyOf(cluster.getSeeds()), cluster.failureDomain,
+                new RequestValidator(spec.limits(), false),
+                spec.settings());
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {
             @Override
             public ShardService decorateService(int shardId, ShardService service) {
                 ObservedReplica replica = new ObservedReplica(SimulatedNode.this, started, shardId, service);
-                if (started.isAlive()) { replicas.add(replica); }
+                if (started.isAlive()) {
+                    replicas.add(replica);
+                }
                 return replica;
             }
         });
-        runtime.start();
+        runtime.start(cause -> restartAfterError(started, cause));
     }
 
-    private LoopEnvironment createLoop(SimulatedProcess owner, SimulatedDisk disk) {
+    /** Does what a service manager does with a process that exits. */
+private void restartAfterError(SimulatedProcess failed, IOException cause) {
+ if (process == failed) {
+  cluster.getScheduler().trace(() -> "fatal error: " + cause);
+  cluster.getCoverage().count("exit after a disk error");
+  kill();
+  cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, machine::start);
+ }
+}
+
+private LoopEnvironment createLoop(SimulatedProcess owner, SimulatedDisk disk) {
         SimulatedLoop loop = new SimulatedLoop(owner);
         Endpoint endpoint = new Endpoint(cluster.getNetwork(), owner, Role.NODE, info.id());
         SimulatedEngine engine = new SimulatedEngine(cluster.getHandlers(), loop, info);
@@ -82,21 +150,34 @@ public final class SimulatedNode {
         disk.setObserver(new SimulatedDisk.Observer() {
             @Override
             public void onCrashPoint() {
-                if (owner.isAlive()) { machine.passCrashPoint(); }
+                if (owner.isAlive()) {
+                    machine.passCrashPoint();
+                }
             }
 
             @Override
             public void onSynced(Slice content) {
-                if (owner.isAlive()) { cluster.observers.forEach(observer -> observer.onDiskSynced(machine.getHost(), content)); }
+                if (owner.isAlive()) {
+                    cluster.observers.forEach(observer -> observer.onDiskSynced(machine.getHost(), content));
+                }
             }
         });
-        return new LoopEnvironment(loop, endpoint, disk, new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos),
-                new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos), engine, engine, pages);
+        return new LoopEnvironment(
+                loop,
+                endpoint,
+                disk,
+                new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos),
+                new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos),
+                engine,
+                engine,
+                pages);
     }
 
     /** Ends the process as SIGKILL does: its connections close, and its unsynced writes stay in the page cache. */
     public void kill() {
-        if (process == null) { return; }
+        if (process == null) {
+            return;
+        }
         cluster.getScheduler().trace(() -> "killing " + this);
         process.kill();
         process = null;
@@ -120,13 +201,19 @@ public final class SimulatedNode {
     }
 
     public void pause() {
-        if (process != null) { process.pause(); }
+        if (process != null) {
+            process.pause();
+        }
     }
 
     public void resume() {
-        if (process != null) { process.resume(); }
+        if (process != null) {
+            process.resume();
+        }
     }
 
     @Override
-    public String toString() { return label; }
+    public String toString() {
+        return label;
+    }
 }

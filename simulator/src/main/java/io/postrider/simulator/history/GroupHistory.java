@@ -1,5 +1,12 @@
 package io.postrider.simulator.history;
 
+import io.postrider.core.mailbox.Group;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.Run;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The committed runs of one attachment of a group. */
 public final class GroupHistory {
     public final MailboxHistory mailbox;
@@ -21,12 +28,18 @@ public final class GroupHistory {
         startOffset = state.cursor;
     }
 
-    public @Nullable Run getLastRun() { return runs.isEmpty() ? null : runs.getLast(); }
+    public @Nullable Run getLastRun() {
+        return runs.isEmpty() ? null : runs.getLast();
+    }
 
     public long countRuns(Handler handler) {
-        return runs.stream().filter(run -> run.getInvocation().handler() == handler).count();
+        return runs.stream()
+                .filter(run -> run.getInvocation().handler() == handler)
+                .count();
     }
 
     @Override
-    public String toString() { return "group " + name + " of " + mailbox; }
+    public String toString() {
+        return "group " + name + " of " + mailbox;
+    }
 }

@@ -1,33 +1,34 @@
 package io.postrider.simulator.history;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.postrider.protocol.codec.ByteReader;
-import io.postrider.simulator.harness.ClusterObserver;
-import java.util.Collection;
-import java.util.function.Consumer;
-import io.postrider.protocol.model.DeadLetter;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.EncodedValue;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.DeadLetter;
 import io.postrider.simulator.engine.HandlerRuntime;
-import java.util.HexFormat;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.Violation;
+import io.postrider.simulator.harness.ClusterObserver;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.harness.SimulatedCluster;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.postrider.simulator.harness.ObservedReplica;
-import io.postrider.simulator.environment.Property;
-import io.postrider.simulator.engine.ReceivedMessage;
-import io.postrider.simulator.engine.Run;
-import io.postrider.simulator.environment.Scheduler;
-import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.simulator.harness.SimulatedClient;
-import io.postrider.simulator.harness.SimulatedCluster;
-import io.postrider.protocol.codec.Slice;
 import java.util.TreeMap;
-import io.postrider.simulator.environment.Violation;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** What clients and handlers sent, and what the cluster committed. */
 public final class History {
     public final List<SentMessage> messages = new ArrayList<>();
@@ -47,22 +48,34 @@ public final class History {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
-                if (ShardIds.isDataShard(replica.getShardId())) { getShadow(replica.getShardId()).applyEntry(index, term, entry); }
+                if (ShardIds.isDataShard(replica.getShardId())) {
+                    getShadow(replica.getShardId()).applyEntry(index, term, entry);
+                }
             }
         });
     }
 
-    public void addListener(HistoryListener listener) { listeners.add(listener); }
-
-    void publish(Consumer<HistoryListener> fact) {
-        for (int index = 0; index < listeners.size(); index++) { fact.accept(listeners.get(index)); }
+    public void addListener(HistoryListener listener) {
+        listeners.add(listener);
     }
 
-    public long getNowMs() { return scheduler.getNowMs(); }
+    void publish(Consumer<HistoryListener> fact) {
+        for (int index = 0; index < listeners.size(); index++) {
+            fact.accept(listeners.get(index));
+        }
+    }
 
-    public ShadowShard getShadow(int shardId) { return shadows.computeIfAbsent(shardId, _ -> new ShadowShard(this, shardId)); }
+    public long getNowMs() {
+        return scheduler.getNowMs();
+    }
 
-    public Collection<ShadowShard> getShadows() { return shadows.values(); }
+    public ShadowShard getShadow(int shardId) {
+        return shadows.computeIfAbsent(shardId, _ -> new ShadowShard(this, shardId));
+    }
+
+    public Collection<ShadowShard> getShadows() {
+        return shadows.values();
+    }
 
     /** Begins to open a sender, named unless {@code name} is null. */
     public SenderHistory openSender(SimulatedClient client, @Nullable String name) {
@@ -86,7 +99,8 @@ public final class History {
     public SentMessage identifyMessage(byte[] body) {
         int id = SentMessage.readId(body);
         if (id < 0 || id >= messages.size() || !Arrays.equals(messages.get(id).body, body)) {
-            throw new Violation(Property.P1, "nobody sent the body " + HexFormat.of().formatHex(body));
+            throw new Violation(
+                    Property.P1, "nobody sent the body " + HexFormat.of().formatHex(body));
         }
         return messages.get(id);
     }
@@ -94,13 +108,16 @@ public final class History {
     /** Returns the message of a dead letter that has one. */
     public SentMessage identifyMessage(DeadLetter letter) {
         ByteReader record = new ByteReader(Objects.requireNonNull(letter.record()));
-        return identifyMessage(ReceivedMessage.readMessage(record, letter.error().offset()).body());
+        return identifyMessage(
+                ReceivedMessage.readMessage(record, letter.error().offset()).body());
     }
 
     /** Returns the mailbox that has {@code name} now. */
     public @Nullable MailboxHistory findMailbox(String name) {
         for (MailboxHistory mailbox : mailboxes.values()) {
-            if (mailbox.phase != MailboxHistory.Phase.DELETED && mailbox.name.equals(name)) { return mailbox; }
+            if (mailbox.phase != MailboxHistory.Phase.DELETED && mailbox.name.equals(name)) {
+                return mailbox;
+            }
         }
         return null;
     }
@@ -111,10 +128,14 @@ public final class History {
         return mailbox != null && mailbox.confirmed ? mailbox : null;
     }
 
-    public Run findProducer(EncodedValue briefcase) { return handlers.findProducer(briefcase.bytes().copyBytes()); }
+    public Run findProducer(EncodedValue briefcase) {
+        return handlers.findProducer(briefcase.bytes().copyBytes());
+    }
 
-/** Returns null if {@code run} is not committed. */
-    public @Nullable GroupHistory findCommittingGroup(Run run) { return groupsByCommittedRun.get(run.getId()); }
+    /** Returns null if {@code run} is not committed. */
+    public @Nullable GroupHistory findCommittingGroup(Run run) {
+        return groupsByCommittedRun.get(run.getId());
+    }
 
     void recordCommit(GroupHistory group, Run run) {
         groupsByCommittedRun.put(run.getId(), group);

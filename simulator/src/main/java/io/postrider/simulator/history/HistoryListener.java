@@ -1,5 +1,12 @@
 package io.postrider.simulator.history;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.simulator.engine.Run;
+
 /**
  * Receives each fact as it becomes true. A state change is true once any replica is about to apply its log entry. A
  * checker throws a {@code Violation} at the first fact that contradicts its property.

@@ -1,14 +1,15 @@
 package io.postrider.simulator.history;
 
-import java.util.HashMap;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxLocation;
 import java.util.ArrayList;
-import io.postrider.protocol.model.Handler;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Everything that was committed for one mailbox id. */
 public final class MailboxHistory {
     public final long id;
@@ -20,12 +21,12 @@ public final class MailboxHistory {
     public final Map<Integer, GroupHistory> groups = new TreeMap<>();
 
     /** One location for each epoch. */
-public final List<MailboxLocation> locations = new ArrayList<>();
+    public final List<MailboxLocation> locations = new ArrayList<>();
 
-/** The offset at which each subscription name first started. */
-public final Map<String, Long> subscriptionStarts = new HashMap<>();
+    /** The offset at which each subscription name first started. */
+    public final Map<String, Long> subscriptionStarts = new HashMap<>();
 
-/** The committed state on the shard that owns the mailbox or owned it last. */
+    /** The committed state on the shard that owns the mailbox or owned it last. */
     public Mailbox state;
 
     public int shardId;
@@ -41,7 +42,11 @@ public final Map<String, Long> subscriptionStarts = new HashMap<>();
     long lastLogId;
 
     /** Where a mailbox is in its life. */
-    public enum Phase { SERVED, DEPARTED, DELETED }
+    public enum Phase {
+        SERVED,
+        DEPARTED,
+        DELETED
+    }
 
     /** {@code message} is null unless the kind is {@code MESSAGE}. */
     public record AcceptedEvent(Handler kind, @Nullable SentMessage message) {}
@@ -54,10 +59,19 @@ public final Map<String, Long> subscriptionStarts = new HashMap<>();
     }
 
     /** Returns the group that is attached under {@code groupName} now. */
-public GroupHistory getGroup(String groupName) { return groups.values().stream().filter(group -> !group.removed && group.name.equals(groupName)).findFirst().orElseThrow(); }
+    public GroupHistory getGroup(String groupName) {
+        return groups.values().stream()
+                .filter(group -> !group.removed && group.name.equals(groupName))
+                .findFirst()
+                .orElseThrow();
+    }
 
-public boolean isDeletionStarted() { return phase == Phase.DELETED || state.deleting; }
+    public boolean isDeletionStarted() {
+        return phase == Phase.DELETED || state.deleting;
+    }
 
     @Override
-    public String toString() { return "mailbox " + name + " (id " + id + ")"; }
+    public String toString() {
+        return "mailbox " + name + " (id " + id + ")";
+    }
 }

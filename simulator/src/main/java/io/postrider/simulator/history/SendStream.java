@@ -1,12 +1,13 @@
 package io.postrider.simulator.history;
 
-import java.util.ArrayList;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.sending.SenderSession;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The messages of one client sender to one mailbox, sent through the production sender. */
 public final class SendStream implements ClusterAccess.ChannelListener {
     public final SenderHistory sender;
@@ -23,7 +24,8 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private final History history;
     private final SendChannel channel;
-    private long baseSequence; private int answeredCount;
+    private long baseSequence;
+    private int answeredCount;
     private @Nullable Failure failure;
 
     SendStream(History history, SenderHistory sender, SenderSession session, String mailbox) {
@@ -42,12 +44,18 @@ public final class SendStream implements ClusterAccess.ChannelListener {
         return message;
     }
 
-    public int getUnansweredCount() { return messages.size() - answeredCount; }
+    public int getUnansweredCount() {
+        return messages.size() - answeredCount;
+    }
 
-    public @Nullable Failure getFailure() { return failure; }
+    public @Nullable Failure getFailure() {
+        return failure;
+    }
 
-    @Override public void onOpened(long lastSequence) { baseSequence = lastSequence; }
-
+    @Override
+    public void onOpened(long lastSequence) {
+        baseSequence = lastSequence;
+    }
 
     @Override
     public void onAcknowledged(long sequence) {
@@ -58,8 +66,6 @@ public final class SendStream implements ClusterAccess.ChannelListener {
             history.publish(listener -> listener.onSendAnswered(message));
         }
     }
-
-    
 
     @Override
     public void onFailed(Failure cause, boolean inDoubt) {
@@ -74,5 +80,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     }
 
     @Override
-    public String toString() { return sender.toString(); }
+    public String toString() {
+        return sender.toString();
+    }
 }

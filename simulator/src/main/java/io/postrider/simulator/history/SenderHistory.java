@@ -1,5 +1,12 @@
 package io.postrider.simulator.history;
 
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.simulator.harness.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One instance of a client's sender. */
 public final class SenderHistory {
     public final SimulatedClient client;
@@ -25,24 +32,33 @@ public final class SenderHistory {
         });
     }
 
-    public boolean isOpen() { return session != null; }
+    public boolean isOpen() {
+        return session != null;
+    }
 
-    public SenderSession getSession() { return Objects.requireNonNull(session, "the sender is not open yet"); }
+    public SenderSession getSession() {
+        return Objects.requireNonNull(session, "the sender is not open yet");
+    }
 
     /** Returns the stream to {@code mailbox}, and opens a new one if there is none or it has failed. */
     public SendStream getStream(String mailbox) {
         for (SendStream stream : streams) {
-            if (stream.mailbox.equals(mailbox) && stream.getFailure() == null) { return stream; }
+            if (stream.mailbox.equals(mailbox) && stream.getFailure() == null) {
+                return stream;
+            }
         }
         streams.add(new SendStream(history, this, getSession(), mailbox));
         return streams.getLast();
     }
 
     /** Returns whether this instance was open before {@code other} began to open. */
-    public boolean precedesSender(SenderHistory other) { return openEndTime < other.openStartTime; }
+    public boolean precedesSender(SenderHistory other) {
+        return openEndTime < other.openStartTime;
+    }
 
     @Override
     public String toString() {
-        return "sender " + history.senders.indexOf(this) + (name == null ? "" : " '" + name + "'") + " on " + client.process();
+        return "sender " + history.senders.indexOf(this) + (name == null ? "" : " '" + name + "'") + " on "
+                + client.process();
     }
 }

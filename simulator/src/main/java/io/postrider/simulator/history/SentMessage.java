@@ -1,11 +1,12 @@
 package io.postrider.simulator.history;
 
-import java.util.Arrays;
 import io.postrider.protocol.codec.LittleEndian;
-import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
-import io.postrider.protocol.value.Values;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** One message and what happened to it. Its body contains its id, so that it can be recognized anywhere. */
 public final class SentMessage {
     /** Precedes the id in a body. It is unlikely to occur by chance in a log segment. */
@@ -27,10 +28,15 @@ public final class SentMessage {
     public Outcome outcome = Outcome.PENDING;
 
     /** Whether the outbox that held the message of a handler gave up on it. */
-public boolean isDeadLetter;
+    public boolean isDeadLetter;
 
-/** What the sender was told. */
-    public enum Outcome { PENDING, ACKNOWLEDGED, REFUSED, IN_DOUBT }
+    /** What the sender was told. */
+    public enum Outcome {
+        PENDING,
+        ACKNOWLEDGED,
+        REFUSED,
+        IN_DOUBT
+    }
 
     /** The mailbox that accepted a message, and the record that it stored. */
     public record Acceptance(MailboxHistory mailbox, ReceivedMessage record) {}
@@ -48,12 +54,16 @@ public boolean isDeadLetter;
     }
 
     /** Returns whether {@code seen} is the record that a mailbox stored for this message. */
-public boolean isAcceptedAs(ReceivedMessage seen) {
- ReceivedMessage stored = acceptance == null ? null : acceptance.record();
- return stored != null && stored.offset() == seen.offset() && stored.sender().equals(seen.sender()) && stored.sequence() == seen.sequence() && stored.acceptedAtMs() == seen.acceptedAtMs();
-}
+    public boolean isAcceptedAs(ReceivedMessage seen) {
+        ReceivedMessage stored = acceptance == null ? null : acceptance.record();
+        return stored != null
+                && stored.offset() == seen.offset()
+                && stored.sender().equals(seen.sender())
+                && stored.sequence() == seen.sequence()
+                && stored.acceptedAtMs() == seen.acceptedAtMs();
+    }
 
-/** Returns the id in {@code body}, or -1 if it is too short to have one. */
+    /** Returns the id in {@code body}, or -1 if it is too short to have one. */
     static int readId(byte[] body) {
         return body.length < Integer.BYTES ? -1 : LittleEndian.getInt(body, body.length - Integer.BYTES);
     }

@@ -1,26 +1,27 @@
 package io.postrider.simulator.history;
 
-import io.postrider.core.state.Command;
-import io.postrider.core.state.CommandApplier;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.state.LogEntry;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.CommandApplier;
+import io.postrider.core.state.LogEntry;
 import io.postrider.core.state.ShardListener;
 import io.postrider.core.state.ShardState;
-import java.util.ArrayDeque;
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
-import java.util.List;
 import io.postrider.protocol.model.LogLine;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.SimulatedPages;
-import io.postrider.protocol.codec.Slice;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An additional replica of a data shard that never fails and never restores a snapshot. It applies each entry when the
  * first real replica does, and turns the changes of its state into the facts of the {@link History}.
@@ -31,7 +32,8 @@ public final class ShadowShard implements ShardListener {
     private final History history;
     private final ShardState state;
     private final CommandApplier applier;
-    private long appliedIndex; private long appliedTerm;
+    private long appliedIndex;
+    private long appliedTerm;
     private @Nullable Operation currentOperation;
 
     ShadowShard(History history, int shardId) {
@@ -45,20 +47,32 @@ public final class ShadowShard implements ShardListener {
         return new ShardState(shardId, new MessageStore(new SimulatedPages(PAGE_BYTES)));
     }
 
-    public ShardState getState() { return state; }
+    public ShardState getState() {
+        return state;
+    }
 
-    public long getAppliedIndex() { return appliedIndex; }
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
 
-    public long getAppliedTerm() { return appliedTerm; }
+    public long getAppliedTerm() {
+        return appliedTerm;
+    }
 
-void applyEntry(long index, long term, Slice bytes) {
-        if (index <= appliedIndex) { return; }
-        appliedIndex = index; appliedTerm = term;
+    void applyEntry(long index, long term, Slice bytes) {
+        if (index <= appliedIndex) {
+            return;
+        }
+        appliedIndex = index;
+        appliedTerm = term;
         LogEntry entry = LogEntry.CODEC.decode(Slice.of(bytes.copyBytes()));
         for (Command command : entry.commands()) {
-            history.scheduler.trace(() -> "shard " + state.shardId + " commits " + index + " in term " + term + ": " + command);
+            history.scheduler.trace(
+                    () -> "shard " + state.shardId + " commits " + index + " in term " + term + ": " + command);
             history.publish(listener -> listener.onCommandCommitted(state.shardId, term, command));
-            currentOperation = command instanceof Command.ApplyOperation apply ? apply.group().operation() : null;
+            currentOperation = command instanceof Command.ApplyOperation apply
+                    ? apply.group().operation()
+                    : null;
             applier.applyEntry(new LogEntry(entry.term(), entry.timeMs(), List.of(command)), term, List.of());
         }
     }
@@ -76,17 +90,24 @@ void applyEntry(long index, long term, Slice bytes) {
             known.shardId = state.shardId;
             known.phase = MailboxHistory.Phase.SERVED;
         }
-        getHistory(added).locations.add(state.getLocation(added)); onMailboxChanged(added);
+        getHistory(added).locations.add(state.getLocation(added));
+        onMailboxChanged(added);
     }
 
     @Override
-    public void onMessagesAccepted(Mailbox mailbox, int messageCount) { recordEvents(mailbox); }
+    public void onMessagesAccepted(Mailbox mailbox, int messageCount) {
+        recordEvents(mailbox);
+    }
 
     @Override
     public void onMailboxChanged(Mailbox mailbox) {
         recordEvents(mailbox);
-        for (Group group : mailbox.groups) { recordRuns(group); }
-        recordDiagnostics(mailbox); mailbox.subscriptions.forEach(subscription -> getHistory(mailbox).subscriptionStarts.putIfAbsent(subscription.name(), subscription.cursor()));
+        for (Group group : mailbox.groups) {
+            recordRuns(group);
+        }
+        recordDiagnostics(mailbox);
+        mailbox.subscriptions.forEach(subscription ->
+                getHistory(mailbox).subscriptionStarts.putIfAbsent(subscription.name(), subscription.cursor()));
     }
 
     @Override
@@ -111,20 +132,26 @@ void applyEntry(long index, long term, Slice bytes) {
         }
     }
 
-    private MailboxHistory getHistory(Mailbox mailbox) { return Objects.requireNonNull(history.mailboxes.get(mailbox.id)); }
+    private MailboxHistory getHistory(Mailbox mailbox) {
+        return Objects.requireNonNull(history.mailboxes.get(mailbox.id));
+    }
 
     private void recordEvents(Mailbox changed) {
         MailboxHistory mailbox = getHistory(changed);
         for (long offset = mailbox.events.size(); offset < changed.inbox.getNextOffset(); offset++) {
-            ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(changed.inbox.readRecord(offset)), offset);
+            ReceivedMessage record =
+                    ReceivedMessage.readEvent(new ByteReader(changed.inbox.readRecord(offset)), offset);
             if (record == null) {
-                mailbox.events.add(new MailboxHistory.AcceptedEvent(changed.inbox.readEvent(offset).kind(), null));
+                mailbox.events.add(new MailboxHistory.AcceptedEvent(
+                        changed.inbox.readEvent(offset).kind(), null));
                 continue;
             }
             SentMessage message = history.identifyMessage(record.body());
             SentMessage.Acceptance acceptance = new SentMessage.Acceptance(mailbox, record);
             history.publish(listener -> listener.onMessageAccepted(message, acceptance));
-            if (message.stream != null) { message.stream.acceptedCount++; }
+            if (message.stream != null) {
+                message.stream.acceptedCount++;
+            }
             message.acceptance = acceptance;
             mailbox.confirmed = true;
             mailbox.events.add(new MailboxHistory.AcceptedEvent(Handler.MESSAGE, message));
@@ -146,20 +173,29 @@ void applyEntry(long index, long term, Slice bytes) {
         group.version = changed.version;
         if (!isUnchanged && changed.briefcase != null) {
             ArrayDeque<Run> newRuns = new ArrayDeque<>();
-            for (Run run = history.handlers.findProducer(changed.briefcase.read()); run != null && run != group.getLastRun(); run = run.getParent()) {
+            for (Run run = history.handlers.findProducer(changed.briefcase.read());
+                    run != null && run != group.getLastRun();
+                    run = run.getParent()) {
                 newRuns.addFirst(run);
             }
-            for (Run run : newRuns) { history.recordCommit(group, run); }
+            for (Run run : newRuns) {
+                history.recordCommit(group, run);
+            }
         }
         return group;
     }
 
     private void recordDiagnostics(Mailbox changed) {
-        if (changed.diagnostics == null) { return; }
+        if (changed.diagnostics == null) {
+            return;
+        }
         MailboxHistory mailbox = getHistory(changed);
         for (DeadLetter letter : changed.diagnostics.getDeadLetters()) {
             if (letter.id() > mailbox.lastDeadLetterId) {
-                mailbox.lastDeadLetterId = letter.id(); if (letter.subject().startsWith("send ")) { history.identifyMessage(letter).isDeadLetter = true; }
+                mailbox.lastDeadLetterId = letter.id();
+                if (letter.subject().startsWith("send ")) {
+                    history.identifyMessage(letter).isDeadLetter = true;
+                }
                 history.publish(listener -> listener.onDeadLetter(mailbox, letter));
             }
         }

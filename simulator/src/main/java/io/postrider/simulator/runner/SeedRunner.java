@@ -1,14 +1,21 @@
 package io.postrider.simulator.runner;
 
-import java.lang.management.ManagementFactory;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.TraceLoggerProvider;
+import io.postrider.simulator.harness.Coverage;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Runs a range of seeds on several threads, or replays one seed with a trace. */
-@CommandLine.Command(name = "simulate", mixinStandardHelpOptions = true, showDefaultValues = true,
+@CommandLine.Command(
+        name = "simulate",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
         description = "Runs the production classes in a deterministic simulation and checks the promises.")
 public final class SeedRunner implements Callable<Integer> {
     private static final int PROGRESS_PERIOD_SEEDS = 10_000;
@@ -53,18 +60,31 @@ public final class SeedRunner implements Callable<Integer> {
         }
         long startNanos = System.nanoTime();
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-            for (int index = 0; index < threadCount; index++) { executor.execute(this::runSeeds); }
+            for (int index = 0; index < threadCount; index++) {
+                executor.execute(this::runSeeds);
+            }
         }
-        if (printsCoverage) { coverage.getSortedCounts().forEach((situation, count) -> System.out.printf("%,15d %s%n", count, situation)); }
-        System.out.printf(Locale.ROOT, "%d seeds passed, %d failed: %,d events, %,d simulated seconds, %.1f s, digest %016x%n",
-                passedCount, failedCount, eventCount, simulatedMs / 1000, (System.nanoTime() - startNanos) / 1e9, digest);
+        if (printsCoverage) {
+            coverage.getSortedCounts().forEach((situation, count) -> System.out.printf("%,15d %s%n", count, situation));
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "%d seeds passed, %d failed: %,d events, %,d simulated seconds, %.1f s, digest %016x%n",
+                passedCount,
+                failedCount,
+                eventCount,
+                simulatedMs / 1000,
+                (System.nanoTime() - startNanos) / 1e9,
+                digest);
         return passedCount == seedCount ? 0 : 1;
     }
 
     private void runSeeds() {
         for (long index = startedCount.getAndIncrement(); index < seedCount; index = startedCount.getAndIncrement()) {
             Simulation simulation = new Simulation(firstSeed + index);
-            if (tracing) { simulation.getScheduler().setTraceOutput(System.out::println); }
+            if (tracing) {
+                simulation.getScheduler().setTraceOutput(System.out::println);
+            }
             Throwable failure = null;
             try {
                 simulation.run();
@@ -82,12 +102,18 @@ public final class SeedRunner implements Callable<Integer> {
         simulatedMs += scheduler.getNowMs();
         digest += scheduler.getDigest();
         if (failure == null) {
-            if (++passedCount % PROGRESS_PERIOD_SEEDS == 0) { System.err.println(passedCount + " seeds passed"); }
+            if (++passedCount % PROGRESS_PERIOD_SEEDS == 0) {
+                System.err.println(passedCount + " seeds passed");
+            }
             return;
         }
         System.out.println("seed " + seed + " failed at " + scheduler.getNowMs() + " ms: " + failure);
         System.out.println("  replay: bin/simulate --seed " + seed + " --trace");
-        if (seedCount == 1) { failure.printStackTrace(System.out); }
-        if (++failedCount >= maxFailureCount) { startedCount.set(seedCount); }
+        if (seedCount == 1) {
+            failure.printStackTrace(System.out);
+        }
+        if (++failedCount >= maxFailureCount) {
+            startedCount.set(seedCount);
+        }
     }
 }

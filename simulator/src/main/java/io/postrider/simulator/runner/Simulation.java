@@ -1,51 +1,63 @@
 package io.postrider.simulator.runner;
 
 import io.postrider.simulator.check.CheckedCluster;
-import io.postrider.simulator.harness.Coverage;
-import java.util.List;
 import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.Coverage;
+import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.workload.RandomFaults;
 import io.postrider.simulator.workload.RandomSpecs;
 import io.postrider.simulator.workload.RandomWorkload;
-import io.postrider.simulator.environment.Scheduler;
-import java.util.Set;
-import io.postrider.simulator.harness.SimulatedCluster;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 
 /** One seed: a random cluster runs a random workload under random faults, and must then finish all work. */
 public final class Simulation {
     /** About a hundred times the events of a typical seed. */
-private static final long MAX_EVENT_COUNT = 3_000_000;
+    private static final long MAX_EVENT_COUNT = 3_000_000;
 
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final CheckedCluster checked;
 
-    public Simulation(long seed) { this(seed, EnumSet.allOf(Property.class)); }
+    public Simulation(long seed) {
+        this(seed, EnumSet.allOf(Property.class));
+    }
 
     /** Checks only {@code properties}, which does not change what the cluster does. */
     public Simulation(long seed, Set<Property> properties) {
-        scheduler = new Scheduler(seed); scheduler.setMaxEventCount(MAX_EVENT_COUNT);
+        scheduler = new Scheduler(seed);
+        scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         checked = CheckedCluster.create(scheduler, RandomSpecs.drawClusterSpec(scheduler), properties);
     }
 
-    public Scheduler getScheduler() { return scheduler; }
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
 
-    public Coverage getCoverage() { return checked.cluster().getCoverage(); }
+    public Coverage getCoverage() {
+        return checked.cluster().getCoverage();
+    }
 
     /** Throws a {@link Violation}, or whatever the production code throws, at the first failure. */
     public void run() {
         SimulatedCluster cluster = checked.cluster();
         scheduler.trace(cluster.getSpec()::toString);
-        cluster.getNetwork().setLatencyNanos(scheduler.drawLogUniform(50_000, scheduler.drawChance(0.1) ? 40_000_000 : 2_000_000));
+        cluster.getNetwork()
+                .setLatencyNanos(scheduler.drawLogUniform(50_000, scheduler.drawChance(0.1) ? 40_000_000 : 2_000_000));
         cluster.getHandlers().setFaults(RandomSpecs.drawEngineFaults(scheduler));
         cluster.startMachines();
         // The other seeds inject faults while the cluster forms.
-        if (scheduler.drawChance(0.8)) { cluster.waitUntilReplicated(); }
+        if (scheduler.drawChance(0.8)) {
+            cluster.waitUntilReplicated();
+        }
         RandomFaults faults = new RandomFaults(cluster);
         RandomWorkload workload = new RandomWorkload(checked);
         double faultProbability = scheduler.drawElement(List.of(0.02, 0.05, 0.05, 0.1));
         workload.runActions(() -> {
-            if (scheduler.drawChance(faultProbability)) { faults.injectRandomFault(); }
+            if (scheduler.drawChance(faultProbability)) {
+                faults.injectRandomFault();
+            }
         });
         scheduler.trace(() -> "faults stop");
         faults.stop();

@@ -1,5 +1,10 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.Coverage;
+import io.postrider.simulator.harness.SimulatedCluster;
+import java.util.TreeMap;
+
 /**
  * Weighted actions, of which each seed disables some and favours others. A seed that omits a feature reaches states
  * that the feature would have cleared.
@@ -23,12 +28,16 @@ public final class ActionMix {
     }
 
     public void addOptionalAction(String name, int weight, Runnable task) {
-        if (scheduler.drawChance(0.6)) { addAction(name, weight, task); }
+        if (scheduler.drawChance(0.6)) {
+            addAction(name, weight, task);
+        }
     }
 
     public void runRandomAction() {
         if (weightSum > 0) {
-            Action action = actionsByWeightSum.floorEntry(scheduler.getRandom().nextLong(weightSum)).getValue();
+            Action action = actionsByWeightSum
+                    .floorEntry(scheduler.getRandom().nextLong(weightSum))
+                    .getValue();
             scheduler.trace(() -> "action: " + action.name());
             coverage.count("action " + action.name());
             action.task().run();

@@ -1,6 +1,17 @@
 package io.postrider.simulator.workload;
 
-import java.util.concurrent.CompletionException;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Waits for client calls, and checks that each error has a documented cause. */
 final class CallTracker {
@@ -14,14 +25,22 @@ final class CallTracker {
         scheduler = checked.cluster().getScheduler();
     }
 
-    @Nullable String findPendingCall() { return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next() + " has not returned"; }
+    @Nullable
+    String findPendingCall() {
+        return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next() + " has not returned";
+    }
 
     void trackCall(String name, String mailbox, CompletableFuture<?> future, ErrorCode... expectedCodes) {
         trackCall(name, mailbox, future, _ -> {}, expectedCodes);
     }
 
     /** The checks run in an event of their own, because a future would absorb their violations. */
-    <T> void trackCall(String name, String mailbox, CompletableFuture<T> future, Consumer<T> onSuccess, ErrorCode... expectedCodes) {
+    <T> void trackCall(
+            String name,
+            String mailbox,
+            CompletableFuture<T> future,
+            Consumer<T> onSuccess,
+            ErrorCode... expectedCodes) {
         String call = "call " + callCount++ + " (" + name + " " + mailbox + ")";
         MailboxHistory expected = checked.history().findConfirmedMailbox(mailbox);
         pendingCalls.add(call);
@@ -42,7 +61,8 @@ final class CallTracker {
         var _ = future.handle((_, _) -> scheduler.scheduleMs(0, task));
     }
 
-    private void checkError(String call, Throwable error, @Nullable MailboxHistory expected, List<ErrorCode> expectedCodes) {
+    private void checkError(
+            String call, Throwable error, @Nullable MailboxHistory expected, List<ErrorCode> expectedCodes) {
         if (!(error instanceof PostriderException exception) || exception.getCode() == ErrorCode.INTERNAL) {
             throw new AssertionError(call + " threw " + error, error);
         }
@@ -53,6 +73,9 @@ final class CallTracker {
             case VETOED -> checked.cluster().getHandlers().hasVetoed();
             default -> code.isRetryable() || expectedCodes.contains(code);
         };
-        checked.require(Property.OPERATIONS, isJustified, () -> call + " failed without a cause: " + code + ", " + error.getMessage());
+        checked.require(
+                Property.OPERATIONS,
+                isJustified,
+                () -> call + " failed without a cause: " + code + ", " + error.getMessage());
     }
 }

@@ -1,13 +1,14 @@
 package io.postrider.simulator.workload;
 
-import java.util.ArrayList;
-import io.postrider.simulator.check.CheckedCluster;
-import io.postrider.simulator.history.History;
-import java.util.List;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Scheduler;
-import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Clients that send bursts of messages, reopen their senders and reboot. */
 final class Devices {
     private static final List<String> SENDER_NAMES = List.of("rig-a", "rig-b", "rig-c");
@@ -18,16 +19,20 @@ final class Devices {
     private final Profile profile;
     private final List<SenderHistory> senders = new ArrayList<>();
 
-    Devices(CheckedCluster checked, Profile profile) { this.profile = profile;
+    Devices(CheckedCluster checked, Profile profile) {
+        this.profile = profile;
         cluster = checked.cluster();
         history = checked.history();
         scheduler = cluster.getScheduler();
         for (int remaining = scheduler.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
-            senders.add(history.openSender(cluster.addClient(Role.DEVICE), scheduler.drawChance(0.5) ? null : SENDER_NAMES.get(remaining - 1)));
+            senders.add(history.openSender(
+                    cluster.addClient(Role.DEVICE),
+                    scheduler.drawChance(0.5) ? null : SENDER_NAMES.get(remaining - 1)));
         }
-        }
+    }
 
-void addActions(ActionMix actions) { actions.addAction("send", 40, this::sendBurst);
+    void addActions(ActionMix actions) {
+        actions.addAction("send", 40, this::sendBurst);
         actions.addOptionalAction("reboot device", 1, this::rebootDevice);
         actions.addOptionalAction("reopen sender", 2, this::reopenSender);
     }
@@ -38,7 +43,9 @@ void addActions(ActionMix actions) { actions.addAction("send", 40, this::sendBur
         long gapMicros = scheduler.drawChance(0.4) ? 0 : scheduler.drawLogUniform(100, 10_000);
         for (long remaining = scheduler.drawLogUniform(1, 12); remaining > 0; remaining--) {
             scheduler.scheduleMicros(remaining * gapMicros, () -> {
-                if (sender.isOpen() && senders.contains(sender)) { sender.getStream(mailbox).sendMessage(profile.drawSize(scheduler)); }
+                if (sender.isOpen() && senders.contains(sender)) {
+                    sender.getStream(mailbox).sendMessage(profile.drawSize(scheduler));
+                }
             });
         }
     }
@@ -53,7 +60,12 @@ void addActions(ActionMix actions) { actions.addAction("send", 40, this::sendBur
     private void reopenSender() {
         int index = scheduler.getRandom().nextInt(senders.size());
         SenderHistory previous = senders.get(index);
-        if (previous.isOpen() && previous.streams.stream().allMatch(stream -> stream.getUnansweredCount() == 0)) { previous.getSession().close(() -> {}); }
-        senders.set(index, history.openSender(previous.client, scheduler.drawChance(0.3) ? null : scheduler.drawElement(SENDER_NAMES)));
+        if (previous.isOpen() && previous.streams.stream().allMatch(stream -> stream.getUnansweredCount() == 0)) {
+            previous.getSession().close(() -> {});
+        }
+        senders.set(
+                index,
+                history.openSender(
+                        previous.client, scheduler.drawChance(0.3) ? null : scheduler.drawElement(SENDER_NAMES)));
     }
 }

@@ -1,5 +1,32 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.client.DetachedGroup;
+import io.postrider.protocol.client.EncodedValue;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Makes control calls and reads, and compares each result with the history. */
 final class Operator {
     final ClusterClient client;
@@ -18,33 +45,50 @@ final class Operator {
     void createMailbox(MailboxSpec spec) {
         MailboxHistory existing = history.findMailbox(spec.name());
         long incarnationCount = countIncarnations(spec.name());
-        boolean mayBeListed = history.getShadows().stream().flatMap(shadow -> shadow.getState().deletions.values().stream())
+        boolean mayBeListed = history.getShadows().stream()
+                .flatMap(shadow -> shadow.getState().deletions.values().stream())
                 .anyMatch(deletion -> deletion.name().equals(spec.name()));
-        calls.trackCall("createMailbox", spec.name(), client.createMailbox(spec), _ -> require(
-                existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
-                () -> "createMailbox returned, but no mailbox " + spec.name() + " existed"));
+        calls.trackCall(
+                "createMailbox",
+                spec.name(),
+                client.createMailbox(spec),
+                _ -> require(
+                        existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
+                        () -> "createMailbox returned, but no mailbox " + spec.name() + " existed"));
     }
 
     private long countIncarnations(String name) {
-        return history.mailboxes.values().stream().filter(mailbox -> mailbox.name.equals(name)).count();
+        return history.mailboxes.values().stream()
+                .filter(mailbox -> mailbox.name.equals(name))
+                .count();
     }
 
     void deleteMailbox(String selector, boolean force) {
         MailboxHistory mailbox = history.findConfirmedMailbox(selector);
-        calls.trackCall("deleteMailbox", selector, client.deleteMailbox(Selector.of(selector), force),
-                _ -> require(mailbox == null || mailbox.phase == MailboxHistory.Phase.DELETED, () -> "deleteMailbox returned, but " + mailbox + " exists"),
+        calls.trackCall(
+                "deleteMailbox",
+                selector,
+                client.deleteMailbox(Selector.of(selector), force),
+                _ -> require(
+                        mailbox == null || mailbox.phase == MailboxHistory.Phase.DELETED,
+                        () -> "deleteMailbox returned, but " + mailbox + " exists"),
                 ErrorCode.GROUP_SUSPENDED);
     }
 
     void moveMailbox(String selector, Target target) {
-        calls.trackCall("moveMailbox", selector, client.moveMailbox(Selector.of(selector), target),
+        calls.trackCall(
+                "moveMailbox",
+                selector,
+                client.moveMailbox(Selector.of(selector), target),
                 results -> results.values().forEach(located -> checkLocation(located.location(), 0)));
     }
 
     private void checkLocation(MailboxLocation location, long minimumEpoch) {
         MailboxHistory mailbox = Objects.requireNonNull(history.mailboxes.get(location.mailboxId()));
         mailbox.confirmed = true;
-        checked.require(Property.P4, location.epoch() >= minimumEpoch && mailbox.locations.contains(location),
+        checked.require(
+                Property.P4,
+                location.epoch() >= minimumEpoch && mailbox.locations.contains(location),
                 () -> "a call that began in epoch " + minimumEpoch + " found " + mailbox + " at " + location);
     }
 
@@ -61,22 +105,41 @@ final class Operator {
     void attachGroup(String selector, GroupSpec spec) {
         MailboxHistory mailbox = history.findConfirmedMailbox(selector);
         int groupCount = mailbox == null ? 0 : mailbox.groups.size();
-        calls.trackCall("attachGroup " + spec.name(), selector, client.attachGroup(Selector.of(selector), spec),
-                _ -> require(mailbox == null || mailbox.isDeletionStarted() || mailbox.groups.size() > groupCount, () -> "attachGroup returned, but " + mailbox + " got no group"),
-                ErrorCode.GROUP_CONFLICT, ErrorCode.GROUP_SUSPENDED);
+        calls.trackCall(
+                "attachGroup " + spec.name(),
+                selector,
+                client.attachGroup(Selector.of(selector), spec),
+                _ -> require(
+                        mailbox == null || mailbox.isDeletionStarted() || mailbox.groups.size() > groupCount,
+                        () -> "attachGroup returned, but " + mailbox + " got no group"),
+                ErrorCode.GROUP_CONFLICT,
+                ErrorCode.GROUP_SUSPENDED);
     }
 
     void replaceGroup(String selector, GroupSpec spec) {
-        calls.trackCall("replaceGroup " + spec.name(), selector, client.replaceGroup(Selector.of(selector), spec), ErrorCode.GROUP_NOT_FOUND);
+        calls.trackCall(
+                "replaceGroup " + spec.name(),
+                selector,
+                client.replaceGroup(Selector.of(selector), spec),
+                ErrorCode.GROUP_NOT_FOUND);
     }
 
     void resumeGroup(String selector, String group, boolean skip) {
-        calls.trackCall("resumeGroup " + group, selector, client.resumeGroup(Selector.of(selector), group, skip), ErrorCode.GROUP_NOT_FOUND);
+        calls.trackCall(
+                "resumeGroup " + group,
+                selector,
+                client.resumeGroup(Selector.of(selector), group, skip),
+                ErrorCode.GROUP_NOT_FOUND);
     }
 
     void detachGroup(String selector, String group, boolean force) {
-        calls.trackCall("detachGroup " + group, selector, client.detachGroup(Selector.of(selector), group, force),
-                results -> results.values().forEach(result -> checkDetachedGroup(result, force)), ErrorCode.GROUP_NOT_FOUND, ErrorCode.GROUP_SUSPENDED);
+        calls.trackCall(
+                "detachGroup " + group,
+                selector,
+                client.detachGroup(Selector.of(selector), group, force),
+                results -> results.values().forEach(result -> checkDetachedGroup(result, force)),
+                ErrorCode.GROUP_NOT_FOUND,
+                ErrorCode.GROUP_SUSPENDED);
     }
 
     private void checkDetachedGroup(DetachedGroup result, boolean force) {
@@ -85,7 +148,10 @@ final class Operator {
         if (briefcase != null) {
             Run run = history.findProducer(briefcase);
             GroupHistory group = history.findCommittingGroup(run);
-            checked.require(Property.P3, group != null && group.removed && group.getLastRun() == run, () -> "detachGroup returned the briefcase of " + run + ", which is not final");
+            checked.require(
+                    Property.P3,
+                    group != null && group.removed && group.getLastRun() == run,
+                    () -> "detachGroup returned the briefcase of " + run + ", which is not final");
         }
     }
 
@@ -93,33 +159,60 @@ final class Operator {
         Map<GroupHistory, Integer> runCounts = new HashMap<>();
         for (MailboxHistory mailbox : history.mailboxes.values()) {
             boolean isDeleted = mailbox.phase == MailboxHistory.Phase.DELETED;
-            mailbox.groups.values().forEach(group -> runCounts.put(group, group.removed || isDeleted ? Integer.MAX_VALUE : group.runs.size()));
+            mailbox.groups
+                    .values()
+                    .forEach(group ->
+                            runCounts.put(group, group.removed || isDeleted ? Integer.MAX_VALUE : group.runs.size()));
         }
-        calls.trackCall("getBriefcase " + groupName, name, client.getBriefcase(name, groupName), briefcase -> {
-            Run run = history.findProducer(briefcase);
-            GroupHistory group = history.findCommittingGroup(run);
-            checked.require(Property.P3, group != null, () -> "getBriefcase returned the uncommitted " + run);
-            require(group == null || group.runs.indexOf(run) + 1 >= runCounts.getOrDefault(group, 0), () -> "getBriefcase returned the stale " + run);
-        }, ErrorCode.GROUP_NOT_FOUND, ErrorCode.GROUP_SUSPENDED);
+        calls.trackCall(
+                "getBriefcase " + groupName,
+                name,
+                client.getBriefcase(name, groupName),
+                briefcase -> {
+                    Run run = history.findProducer(briefcase);
+                    GroupHistory group = history.findCommittingGroup(run);
+                    checked.require(Property.P3, group != null, () -> "getBriefcase returned the uncommitted " + run);
+                    require(
+                            group == null || group.runs.indexOf(run) + 1 >= runCounts.getOrDefault(group, 0),
+                            () -> "getBriefcase returned the stale " + run);
+                },
+                ErrorCode.GROUP_NOT_FOUND,
+                ErrorCode.GROUP_SUSPENDED);
     }
 
     void waitUntilHandled(String name) {
         MailboxHistory mailbox = history.findConfirmedMailbox(name);
         long endOffset = mailbox == null ? 0 : mailbox.events.size();
         List<GroupHistory> groups = mailbox == null ? List.of() : List.copyOf(mailbox.groups.values());
-        calls.trackCall("waitUntilHandled", name, client.waitUntilHandled(Selector.of(name)), _ -> {
-            for (GroupHistory group : groups) {
-                if (!group.removed && !group.mailbox.isDeletionStarted()) { checkHandled(group, endOffset); }
-            }
-        }, ErrorCode.GROUP_SUSPENDED);
+        calls.trackCall(
+                "waitUntilHandled",
+                name,
+                client.waitUntilHandled(Selector.of(name)),
+                _ -> {
+                    for (GroupHistory group : groups) {
+                        if (!group.removed && !group.mailbox.isDeletionStarted()) {
+                            checkHandled(group, endOffset);
+                        }
+                    }
+                },
+                ErrorCode.GROUP_SUSPENDED);
     }
 
     private void checkHandled(GroupHistory group, long endOffset) {
-        require(group.state.cursor >= endOffset, () -> "waitUntilHandled returned before " + group + " reached offset " + endOffset);
+        require(
+                group.state.cursor >= endOffset,
+                () -> "waitUntilHandled returned before " + group + " reached offset " + endOffset);
         for (SentMessage message : history.messages) {
-            ReceivedMessage cause = message.origin == null ? null : message.origin.getInvocation().message();
-            if (message.origin != null && cause != null && cause.offset() < endOffset && history.findCommittingGroup(message.origin) == group) {
-                require(message.acceptance != null || message.isDeadLetter, () -> "waitUntilHandled returned before the delivery of " + message);
+            ReceivedMessage cause = message.origin == null
+                    ? null
+                    : message.origin.getInvocation().message();
+            if (message.origin != null
+                    && cause != null
+                    && cause.offset() < endOffset
+                    && history.findCommittingGroup(message.origin) == group) {
+                require(
+                        message.acceptance != null || message.isDeadLetter,
+                        () -> "waitUntilHandled returned before the delivery of " + message);
             }
         }
     }
@@ -129,18 +222,32 @@ final class Operator {
         calls.trackCall("readLog", name, client.readLog(name, 0, 10));
     }
 
-    void deleteDeadLetters(String selector) { calls.trackCall("deleteDeadLetters", selector, client.deleteDeadLetters(Selector.of(selector))); }
+    void deleteDeadLetters(String selector) {
+        calls.trackCall("deleteDeadLetters", selector, client.deleteDeadLetters(Selector.of(selector)));
+    }
 
-    void setController(ControllerScope scope, @Nullable String source) { calls.trackCall("setController", "", client.setController(scope, source)); }
+    void setController(ControllerScope scope, @Nullable String source) {
+        calls.trackCall("setController", "", client.setController(scope, source));
+    }
 
     /** Compares the directory with the mailboxes that exist. Nothing else may be in progress. */
     void checkDirectory() {
-        List<MailboxLocation> expected = history.mailboxes.values().stream().filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
-                .sorted(Comparator.comparing(mailbox -> mailbox.name)).map(mailbox -> mailbox.locations.getLast()).toList();
-        List<MailboxLocation> listed = checked.cluster().await(client.listMailboxes(Selector.of("*"))).stream().map(info -> info.description().location()).toList();
+        List<MailboxLocation> expected = history.mailboxes.values().stream()
+                .filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
+                .sorted(Comparator.comparing(mailbox -> mailbox.name))
+                .map(mailbox -> mailbox.locations.getLast())
+                .toList();
+        List<MailboxLocation> listed = checked.cluster().await(client.listMailboxes(Selector.of("*"))).stream()
+                .map(info -> info.description().location())
+                .toList();
         List<String> names = checked.cluster().await(client.listNames("*", Integer.MAX_VALUE));
-        checked.require(Property.P4, listed.equals(expected) && names.size() == expected.size(), () -> "the directory lists " + names + " at " + listed + ", expected " + expected);
+        checked.require(
+                Property.P4,
+                listed.equals(expected) && names.size() == expected.size(),
+                () -> "the directory lists " + names + " at " + listed + ", expected " + expected);
     }
 
-    private void require(boolean condition, Supplier<String> detail) { checked.require(Property.OPERATIONS, condition, detail); }
+    private void require(boolean condition, Supplier<String> detail) {
+        checked.require(Property.OPERATIONS, condition, detail);
+    }
 }

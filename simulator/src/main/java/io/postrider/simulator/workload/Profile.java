@@ -1,5 +1,8 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.model.Limits;
+import io.postrider.simulator.environment.Scheduler;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -7,10 +10,18 @@ import java.util.stream.IntStream;
  *
  * @param allowsCycles false if the outbox limit is so small that a cycle of sends would rightly stop its groups
  */
-record Profile(List<String> mailboxNames, int actionCount, long maxGapMicros, int maxBodyBytes, boolean deletesMailboxes, boolean allowsCycles) {
+record Profile(
+        List<String> mailboxNames,
+        int actionCount,
+        long maxGapMicros,
+        int maxBodyBytes,
+        boolean deletesMailboxes,
+        boolean allowsCycles) {
     static Profile draw(Scheduler scheduler, Limits limits) {
         return new Profile(
-                IntStream.range(0, scheduler.getRandom().nextInt(1, 6)).mapToObj(index -> "box/" + index).toList(),
+                IntStream.range(0, scheduler.getRandom().nextInt(1, 6))
+                        .mapToObj(index -> "box/" + index)
+                        .toList(),
                 (int) scheduler.drawLogUniform(40, 200),
                 scheduler.drawLogUniform(200_000, 2_000_000),
                 scheduler.drawElement(List.of(16, 200, 200, 3000)),
@@ -18,5 +29,7 @@ record Profile(List<String> mailboxNames, int actionCount, long maxGapMicros, in
                 limits.maxOutboxBytes() == Limits.DEFAULT.maxOutboxBytes());
     }
 
-    int drawSize(Scheduler scheduler) { return (int) scheduler.drawLogUniform(1, maxBodyBytes); }
+    int drawSize(Scheduler scheduler) {
+        return (int) scheduler.drawLogUniform(1, maxBodyBytes);
+    }
 }

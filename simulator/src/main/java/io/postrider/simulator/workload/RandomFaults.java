@@ -1,12 +1,33 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.NetworkFaults;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedDisk;
+import io.postrider.simulator.harness.ClusterObserver;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.harness.SimulatedNode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
 /**
  * Injects faults within the fault model: any number of machines may crash, pause or be cut off, but only one at a time
  * may lose data that it had synced, and the next only after the cluster has three current replicas again.
  */
 public final class RandomFaults implements ClusterObserver {
-    private static final int MIN_MACHINE_COUNT = 3;
-    private static final int MAX_MACHINE_COUNT = 8;
+    
+    private static final int MAX_MACHINE_COUNT = 8; private static final long OPERATOR_DELAY_MS = 5000;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -15,8 +36,8 @@ public final class RandomFaults implements ClusterObserver {
     private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
     private SimulatedMachine target;
     private int entriesUntilFault;
-    private boolean dataLossUnrepaired = true;
-    private boolean stopped;
+    
+    private long powerLossCountAtNodeLoss = Long.MAX_VALUE; private boolean stopped;
 
     public RandomFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -29,17 +50,40 @@ public final class RandomFaults implements ClusterObserver {
         addFault("power loss of all", 2, machine -> crashMachine(machine, this::cutAllPower));
         addFault("terminate", 2, this::terminateNode);
         addFault("pause", 5, machine -> injectFault(machine::pause, machine::resume));
-        addFault("isolation", 4, machine -> injectFault(() -> cluster.getNetwork().isolateHost(machine.getHost()), cluster.getNetwork()::healPartitions));
-        addFault("one-way partition", 4, machine -> injectFault(() -> blockRandomLinks(machine), cluster.getNetwork()::healPartitions));
+        addFault(
+                "isolation",
+                4,
+                machine -> injectFault(
+                        () -> cluster.getNetwork().isolateHost(machine.getHost()),
+                        cluster.getNetwork()::healPartitions));
+        addFault(
+                "one-way partition",
+                4,
+                machine -> injectFault(() -> blockRandomLinks(machine), cluster.getNetwork()::healPartitions));
         addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
-        addFault("clock jump", 1, machine -> machine.getHost().setWallClockOffsetMs(scheduler.drawLogUniform(10, 60_000) * (scheduler.drawChance(0.5) ? 1 : -1)));
-        addFault("slow disk", 2, machine -> injectFault(() -> machine.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS),
-                () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
+        addFault(
+                "clock jump",
+                1,
+                machine -> machine.getHost()
+                        .setWallClockOffsetMs(
+                                scheduler.drawLogUniform(10, 60_000) * (scheduler.drawChance(0.5) ? 1 : -1)));
+        addFault(
+                "slow disk",
+                2,
+                machine -> injectFault(
+                        () -> machine.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS),
+                        () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
         addFault("full disk", 2, this::fillDisk);
         addFault("new machine", 1, _ -> addMachine());
-        addDataLoss("failed fsync", 1, machine -> scheduler.drawElement(machine.getDisks()).failNextSync());
+        addFault("failed fsync",
+                1,
+                machine -> scheduler.drawElement(machine.getDisks()).failNextSync());
         addDataLoss("corrupt file", 3, this::corruptFiles);
-        addDataLoss("old disk", 4, machine -> Objects.requireNonNullElse(diskImages.remove(machine), (Runnable) machine::cutPower).run());
+        addDataLoss(
+                "old disk",
+                4,
+                machine -> Objects.requireNonNullElse(diskImages.remove(machine), (Runnable) machine::cutPower)
+                        .run());
         addDataLoss("empty disk", 2, SimulatedMachine::installEmptyDisk);
         addDataLoss("destroyed machine", 2, this::destroyMachine);
         cluster.addObserver(this);
@@ -58,7 +102,9 @@ public final class RandomFaults implements ClusterObserver {
     @Override
     public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
         SimulatedMachine machine = replica.getNode().getMachine();
-        if (!diskImages.containsKey(machine) && scheduler.drawChance(0.01)) { diskImages.put(machine, machine.captureDiskImage()); }
+        if (!diskImages.containsKey(machine) && scheduler.drawChance(0.01)) {
+            diskImages.put(machine, machine.captureDiskImage());
+        }
         if (entriesUntilFault > 0 && --entriesUntilFault == 0) {
             scheduler.scheduleMicros(scheduler.drawLogUniform(1, 3000), () -> injectFaultOn(machine));
         }
@@ -67,7 +113,21 @@ public final class RandomFaults implements ClusterObserver {
     public void stop() {
         stopped = true;
         cluster.removeFaults();
-    }
+ if (countPowerLosses() > powerLossCountAtNodeLoss) { trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations()); }
+}
+
+private long countPowerLosses() { return cluster.getCoverage().getCount(SimulatedMachine.POWER_LOSS); }
+
+/** With one replica gone for good and another rebooted, a shard rightly waits for the operator. */
+private void trustDisksIfStalled(ClusterClient operator) {
+ scheduler.scheduleMs(OPERATOR_DELAY_MS, () -> {
+  if (cluster.findReplicationGap() != null) {
+   cluster.getCoverage().count("recover --trust-disks");
+   var _ = operator.recover(RecoveryMode.TRUST_DISKS).whenComplete((_, _) -> trustDisksIfStalled(operator));
+  }
+ });
+}
+
 
     private void injectFaultOn(SimulatedMachine machine) {
         if (!stopped && !machine.getNodes().isEmpty()) {
@@ -83,11 +143,11 @@ public final class RandomFaults implements ClusterObserver {
 
     private void addDataLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
         addFault(name, weight, machine -> {
-            if (!dataLossUnrepaired || cluster.findReplicationGap() == null) {
-                dataLossUnrepaired = true;
+            if ( cluster.findReplicationGap() == null) {
+                List<SimulatedNode> nodes = List.copyOf(machine.getNodes());
                 cluster.getCoverage().count("data loss by " + name);
                 scheduler.trace(() -> machine + " loses data: " + name);
-                injectFault(() -> fault.accept(machine), machine::start);
+                injectFault(() -> fault.accept(machine), machine::start); powerLossCountAtNodeLoss = nodes.equals(machine.getNodes()) ? Long.MAX_VALUE : countPowerLosses();
             }
         });
     }
@@ -99,7 +159,9 @@ public final class RandomFaults implements ClusterObserver {
 
     private void scheduleUndo(Runnable undo) {
         scheduler.scheduleMs(scheduler.drawLogUniform(20, maxDurationMs), () -> {
-            if (!stopped) { undo.run(); }
+            if (!stopped) {
+                undo.run();
+            }
         });
     }
 
@@ -111,11 +173,15 @@ public final class RandomFaults implements ClusterObserver {
         }
     }
 
-    private void cutAllPower() { cluster.getMachines().forEach(machine -> injectFault(machine::cutPower, machine::start)); }
+    private void cutAllPower() {
+        cluster.getMachines().forEach(machine -> injectFault(machine::cutPower, machine::start));
+    }
 
     private void terminateNode(SimulatedMachine machine) {
         SimulatedNode node = scheduler.drawElement(machine.getNodes());
-        if (node.isRunning()) { node.terminate(() -> scheduler.scheduleMs(scheduler.drawLogUniform(20, 2000), machine::start)); }
+        if (node.isRunning()) {
+            node.terminate(() -> scheduler.scheduleMs(scheduler.drawLogUniform(20, 2000), machine::start));
+        }
     }
 
     private void blockRandomLinks(SimulatedMachine machine) {
@@ -133,17 +199,32 @@ public final class RandomFaults implements ClusterObserver {
 
     private void degradeNetwork(double maxProbability) {
         double[] probabilities = new double[6];
-        Arrays.setAll(probabilities, _ -> scheduler.drawChance(0.6) ? scheduler.getRandom().nextDouble() * maxProbability : 0);
-        cluster.getNetwork().setFaults(new NetworkFaults(probabilities[0], probabilities[1], probabilities[2], probabilities[3], probabilities[4] / 4, probabilities[5] / 8));
+        Arrays.setAll(
+                probabilities,
+                _ -> scheduler.drawChance(0.6) ? scheduler.getRandom().nextDouble() * maxProbability : 0);
+        cluster.getNetwork()
+                .setFaults(new NetworkFaults(
+                        probabilities[0],
+                        probabilities[1],
+                        probabilities[2],
+                        probabilities[3],
+                        probabilities[4] / 4,
+                        probabilities[5] / 8));
     }
 
     private void fillDisk(SimulatedMachine machine) {
         long freeBytes = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(1, 300 << 10);
-        injectFault(() -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes)), () -> machine.getDisks().forEach(SimulatedDisk::removeFaults));
+        injectFault(
+                () -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes)),
+                () -> machine.getDisks().forEach(SimulatedDisk::removeFaults));
     }
 
     private void corruptFiles(SimulatedMachine machine) {
-        if (scheduler.drawChance(0.5)) { machine.kill(); } else { machine.cutPower(); }
+        if (scheduler.drawChance(0.5)) {
+            machine.kill();
+        } else {
+            machine.cutPower();
+        }
         do {
             scheduler.drawElement(machine.getDisks()).corruptFile();
         } while (scheduler.drawChance(0.6));
@@ -151,12 +232,17 @@ public final class RandomFaults implements ClusterObserver {
 
     private void destroyMachine(SimulatedMachine machine) {
         machine.destroy();
-        if (cluster.getMachines().stream().filter(other -> !other.getNodes().isEmpty()).count() < MIN_MACHINE_COUNT) {
+        if (cluster.getMachines().stream()
+                        .filter(other -> !other.getNodes().isEmpty())
+                        .count()
+                < Membership.REPLICA_COUNT) {
             scheduleUndo(cluster.addMachine()::start);
         }
     }
 
     private void addMachine() {
-        if (cluster.getMachines().size() < MAX_MACHINE_COUNT) { cluster.addMachine().start(); }
+        if (cluster.getMachines().size() < MAX_MACHINE_COUNT) {
+            cluster.addMachine().start();
+        }
     }
 }

@@ -1,5 +1,23 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.History;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Handlers that draw their effects and failures anew in every run, so that no two runs of one event agree. */
 final class RandomHandlers implements HandlerBehavior {
     private static final List<String> TIMER_NAMES = List.of("heartbeat", "deadline");
@@ -34,9 +52,17 @@ final class RandomHandlers implements HandlerBehavior {
         addEffect("ctx.cancelTimer", 3, () -> new Effect.CancelTimer(scheduler.drawElement(TIMER_NAMES)));
         addEffect("ctx.log", 3, () -> new Effect.Log("run " + getRun().getId()));
         addEffect("ctx.moveMailbox", 4, () -> new Effect.MoveMailbox(drawMailbox(), groups.drawTarget()));
-        addEffect("ctx.createMailbox", 2, () -> new Effect.CreateMailbox(groups.defineMailbox(drawMailbox(), getRun())));
-        addEffect("ctx.attachGroup", 2, () -> new Effect.AttachGroups(drawMailbox(), List.of(groups.defineGroup(drawGroup(), getRun(), false))));
-        addEffect("ctx.detachGroup", 1, () -> new Effect.DetachGroup(drawMailbox(), drawGroup(), scheduler.drawChance(0.3)));
+        addEffect(
+                "ctx.createMailbox", 2, () -> new Effect.CreateMailbox(groups.defineMailbox(drawMailbox(), getRun())));
+        addEffect(
+                "ctx.attachGroup",
+                2,
+                () -> new Effect.AttachGroups(
+                        drawMailbox(), List.of(groups.defineGroup(drawGroup(), getRun(), false))));
+        addEffect(
+                "ctx.detachGroup",
+                1,
+                () -> new Effect.DetachGroup(drawMailbox(), drawGroup(), scheduler.drawChance(0.3)));
         if (profile.deletesMailboxes()) {
             addEffect("ctx.deleteMailbox", 1, () -> new Effect.DeleteMailbox(drawMailbox(), scheduler.drawChance(0.3)));
         }
@@ -57,16 +83,22 @@ final class RandomHandlers implements HandlerBehavior {
     @Override
     public void executeRun(Run run) {
         currentRun = run;
-        if (scheduler.drawChance(0.1)) { run.writeField(profile.drawSize(scheduler)); }
+        if (scheduler.drawChance(0.1)) {
+            run.writeField(profile.drawSize(scheduler));
+        }
         if (run.getInvocation().handler() == Handler.TIMER && scheduler.drawChance(0.3)) {
             run.emitEffect(new Effect.CancelTimer(run.getInvocation().timerName()));
         }
-        for (; remainingEffects > 0 && scheduler.drawChance(effectProbability); remainingEffects--) { effects.runRandomAction(); }
+        for (; remainingEffects > 0 && scheduler.drawChance(effectProbability); remainingEffects--) {
+            effects.runRandomAction();
+        }
         if (remainingFaults > 0 && scheduler.drawChance(faultProbability)) {
             remainingFaults--;
             faults.runRandomAction();
         }
-        if (!failingSteps.isEmpty() && failingSteps.contains(identifyStep(run))) { run.throwError("permanent failure"); }
+        if (!failingSteps.isEmpty() && failingSteps.contains(identifyStep(run))) {
+            run.throwError("permanent failure");
+        }
     }
 
     @Override
@@ -77,7 +109,11 @@ final class RandomHandlers implements HandlerBehavior {
     private static FailingStep identifyStep(Run run) {
         Invocation invocation = run.getInvocation();
         ReceivedMessage message = invocation.message();
-        return new FailingStep(invocation.mailbox(), invocation.definition().codeHash(), invocation.handler(), message == null ? -1 : message.offset());
+        return new FailingStep(
+                invocation.mailbox(),
+                invocation.definition().codeHash(),
+                invocation.handler(),
+                message == null ? -1 : message.offset());
     }
 
     private void addEffect(String name, int weight, Supplier<Effect> effect) {
@@ -86,20 +122,28 @@ final class RandomHandlers implements HandlerBehavior {
 
     private void emitSend() {
         String destination = drawMailbox();
-        if (profile.allowsCycles() || destination.compareTo(getRun().getInvocation().mailbox()) > 0) {
+        if (profile.allowsCycles()
+                || destination.compareTo(getRun().getInvocation().mailbox()) > 0) {
             history.emitMessage(getRun(), destination, profile.drawSize(scheduler));
         }
     }
 
     private void emitTimer() {
         if (getRun().getInvocation().definition().code().hasHandler(Handler.TIMER)) {
-            getRun().emitEffect(new Effect.SetTimer(scheduler.drawElement(TIMER_NAMES), scheduler.drawLogUniform(1, 2000), scheduler.drawChance(0.3)));
+            getRun().emitEffect(new Effect.SetTimer(
+                    scheduler.drawElement(TIMER_NAMES), scheduler.drawLogUniform(1, 2000), scheduler.drawChance(0.3)));
         }
     }
 
-    private String drawMailbox() { return scheduler.drawElement(profile.mailboxNames()); }
+    private String drawMailbox() {
+        return scheduler.drawElement(profile.mailboxNames());
+    }
 
-    private String drawGroup() { return scheduler.drawElement(GroupFactory.NAMES); }
+    private String drawGroup() {
+        return scheduler.drawElement(GroupFactory.NAMES);
+    }
 
-    private Run getRun() { return Objects.requireNonNull(currentRun); }
+    private Run getRun() {
+        return Objects.requireNonNull(currentRun);
+    }
 }

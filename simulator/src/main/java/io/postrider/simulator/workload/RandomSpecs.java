@@ -1,50 +1,72 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.simulator.harness.ClusterSpec;
-import io.postrider.simulator.engine.EngineFaults;
-import io.postrider.protocol.model.Limits;
-import java.util.List;
-import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.simulator.environment.Scheduler;
 import io.postrider.core.shard.ShardSettings;
+import io.postrider.protocol.model.Limits;
+import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.server.node.NodeSettings;
+import io.postrider.simulator.engine.EngineFaults;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterSpec;
+import java.util.List;
+
 /** Draws clusters whose limits are small enough for a short run to reach them. */
 public final class RandomSpecs {
     private RandomSpecs() {}
 
     public static ClusterSpec drawClusterSpec(Scheduler scheduler) {
         int machineCount = scheduler.drawElement(List.of(3, 3, 3, 4, 4, 5, 5, 6));
-        NodeSettings settings = new NodeSettings(drawShardSettings(scheduler), drawReplicationSettings(scheduler),
-                scheduler.drawElement(List.of(1500, 4000, 4000, 10_000)), scheduler.drawElement(List.of(0, 500, 2000)));
+        NodeSettings settings = new NodeSettings(
+                drawShardSettings(scheduler),
+                drawReplicationSettings(scheduler),
+                scheduler.drawElement(List.of(1500, 4000, 4000, 10_000)),
+                scheduler.drawElement(List.of(0, 500, 2000)));
         return new ClusterSpec(
-                machineCount,
-                machineCount <= 4 && scheduler.drawChance(0.15) ? 2 : 1,
-                scheduler.drawChance(0.25) ? 2 : 1,
-                scheduler.getRandom().nextInt(1, 4),
-                Limits.DEFAULT,
-                settings,
-                scheduler.drawElement(List.of(256, 512, 4096))).withQueueLimits(
-                scheduler.drawChance(0.3) ? scheduler.drawLogUniform(300, 8000) : Limits.DEFAULT.maxBacklogBytes(),
-                scheduler.drawChance(0.2) ? scheduler.drawLogUniform(300, 4000) : Limits.DEFAULT.maxOutboxBytes(),
-                scheduler.drawChance(0.2) ? 4 : Limits.DEFAULT.idleChannelMinutes());
+                        machineCount,
+                        machineCount <= 4 && scheduler.drawChance(0.15) ? 2 : 1,
+                        scheduler.drawChance(0.25) ? 2 : 1,
+                        scheduler.getRandom().nextInt(1, 4),
+                        Limits.DEFAULT,
+                        settings,
+                        scheduler.drawElement(List.of(256, 512, 4096)))
+                .withQueueLimits(
+                        scheduler.drawChance(0.3)
+                                ? scheduler.drawLogUniform(300, 8000)
+                                : Limits.DEFAULT.maxBacklogBytes(),
+                        scheduler.drawChance(0.2)
+                                ? scheduler.drawLogUniform(300, 4000)
+                                : Limits.DEFAULT.maxOutboxBytes(),
+                        scheduler.drawChance(0.2) ? 4 : Limits.DEFAULT.idleChannelMinutes());
     }
 
     public static EngineFaults drawEngineFaults(Scheduler scheduler) {
-        return new EngineFaults(scheduler.drawElement(List.of(0.0, 0.3)), scheduler.drawElement(List.of(0.0, 0.1)),
-                scheduler.drawElement(List.of(0.0, 0.0, 0.02)), scheduler.drawLogUniform(100, 30_000));
+        return new EngineFaults(
+                scheduler.drawElement(List.of(0.0, 0.3)),
+                scheduler.drawElement(List.of(0.0, 0.1)),
+                scheduler.drawElement(List.of(0.0, 0.0, 0.02)),
+                scheduler.drawLogUniform(100, 30_000));
     }
 
-    
-
     private static ShardSettings drawShardSettings(Scheduler scheduler) {
-        return new ShardSettings((int) scheduler.drawLogUniform(5, 2000), (int) scheduler.drawLogUniform(1, 512),
-                scheduler.drawElement(List.of(64, 256, 1024, 1024, 16 << 10)), scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)));
+        return new ShardSettings(
+                (int) scheduler.drawLogUniform(5, 2000),
+                (int) scheduler.drawLogUniform(1, 512),
+                scheduler.drawElement(List.of(64, 256, 1024, 1024, 16 << 10)),
+                scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)));
     }
 
     private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {
         ReplicationSettings tiny = ReplicationSettings.TINY;
         int frameBytes = scheduler.drawElement(List.of(512, 2048, 16 << 10));
-        return new ReplicationSettings(scheduler.drawElement(List.of(16, 32, 128)), tiny.minSegmentBytes(), tiny.maxSegmentBytes(),
-                scheduler.drawLogUniform(2 << 10, 128 << 10), scheduler.drawLogUniform(256, 64 << 10), frameBytes,
-                frameBytes * scheduler.drawElement(List.of(1, 8)), tiny.reserveBytes(), tiny.heartbeatMs(), tiny.electionTimeoutMs());
+        return new ReplicationSettings(
+                scheduler.drawElement(List.of(16, 32, 128)),
+                tiny.minSegmentBytes(),
+                tiny.maxSegmentBytes(),
+                scheduler.drawLogUniform(2 << 10, 128 << 10),
+                scheduler.drawLogUniform(256, 64 << 10),
+                frameBytes,
+                frameBytes * scheduler.drawElement(List.of(1, 8)),
+                tiny.reserveBytes(),
+                tiny.heartbeatMs(),
+                tiny.electionTimeoutMs());
     }
 }

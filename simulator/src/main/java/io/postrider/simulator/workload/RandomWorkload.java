@@ -1,9 +1,20 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.client.ControllerScope;
+import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The clients and handlers of one seed. */
 public final class RandomWorkload {
     private static final String ALL_MAILBOXES = "box/*";
-    private static final List<String> HOOKS = List.of("allowCreate", "allowAttach", "allowMove", "allowArrival", "allowSender", "none", "none");
+    private static final List<String> HOOKS =
+            List.of("allowCreate", "allowAttach", "allowMove", "allowArrival", "allowSender", "none", "none");
 
     private final CheckedCluster checked;
     private final Scheduler scheduler;
@@ -43,16 +54,36 @@ public final class RandomWorkload {
         actions.addAction("moveMailbox", 8, () -> drawOperator().moveMailbox(drawSelector(), groups.drawTarget()));
         actions.addAction("createMailbox", profile.deletesMailboxes() ? 5 : 1, () -> createMailbox(drawMailbox()));
         if (profile.deletesMailboxes()) {
-            actions.addAction("deleteMailbox", 1, () -> drawOperator().deleteMailbox(drawSelector(), scheduler.drawChance(0.3)));
+            actions.addAction(
+                    "deleteMailbox", 1, () -> drawOperator().deleteMailbox(drawSelector(), scheduler.drawChance(0.3)));
         }
-        actions.addOptionalAction("attachGroup", 5, () -> drawOperator().attachGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
-        actions.addOptionalAction("replaceGroup", 3, () -> drawOperator().replaceGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
-        actions.addOptionalAction("detachGroup", 3, () -> drawOperator().detachGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.3)));
-        actions.addOptionalAction("resumeGroup", 4, () -> drawOperator().resumeGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.5)));
+        actions.addOptionalAction(
+                "attachGroup",
+                5,
+                () -> drawOperator().attachGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
+        actions.addOptionalAction(
+                "replaceGroup",
+                3,
+                () -> drawOperator().replaceGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
+        actions.addOptionalAction(
+                "detachGroup",
+                3,
+                () -> drawOperator().detachGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.3)));
+        actions.addOptionalAction(
+                "resumeGroup",
+                4,
+                () -> drawOperator().resumeGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.5)));
         actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
-        actions.addOptionalAction("setController", 1, () -> drawOperator().setController(
-                scheduler.drawElement(List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(drawMailbox()))),
-                scheduler.drawChance(0.3) ? null : scheduler.drawElement(HOOKS)));
+        actions.addOptionalAction(
+                "setController",
+                1,
+                () -> drawOperator()
+                        .setController(
+                                scheduler.drawElement(List.of(
+                                        ControllerScope.CLUSTER,
+                                        ControllerScope.ofSite("site-0"),
+                                        ControllerScope.ofMailbox(drawMailbox()))),
+                                scheduler.drawChance(0.3) ? null : scheduler.drawElement(HOOKS)));
     }
 
     private void addReadActions() {
@@ -60,10 +91,14 @@ public final class RandomWorkload {
         actions.addOptionalAction("describeMailbox", 2, () -> drawOperator().describeMailbox(drawMailbox()));
         actions.addOptionalAction("waitUntilHandled", 2, () -> drawOperator().waitUntilHandled(drawMailbox()));
         actions.addOptionalAction("read diagnostics", 1, () -> drawOperator().readDiagnostics(drawMailbox()));
-        actions.addOptionalAction("getStatus", 1, () -> calls.trackCall("getStatus", "", drawOperator().client.getStatus()));
+        actions.addOptionalAction(
+                "getStatus",
+                1,
+                () -> calls.trackCall("getStatus", "", drawOperator().client.getStatus()));
         actions.addOptionalAction("subscription step", 10, () -> {
             if (subscribers.isEmpty() || scheduler.drawChance(0.05)) {
-                subscribers.add(new Subscriber(checked, calls, drawOperator().client, drawMailbox(), "reader-" + subscribers.size()));
+                subscribers.add(new Subscriber(
+                        checked, calls, drawOperator().client, drawMailbox(), "reader-" + subscribers.size()));
             }
             scheduler.drawElement(subscribers).runRandomStep();
         });
@@ -93,7 +128,9 @@ public final class RandomWorkload {
 
     private void waitUntilFinished() {
         checked.waitUntilFinished(() -> {
-            if (cleanupCalls.findPendingCall() == null) { List.copyOf(checked.history().mailboxes.values()).forEach(this::removeObstacles); }
+            if (cleanupCalls.findPendingCall() == null) {
+                List.copyOf(checked.history().mailboxes.values()).forEach(this::removeObstacles);
+            }
             String pendingCall = calls.findPendingCall();
             return pendingCall != null ? pendingCall : cleanupCalls.findPendingCall();
         });
@@ -102,29 +139,54 @@ public final class RandomWorkload {
 
     /** Does what only an operator can do to let work continue. */
     private void removeObstacles(MailboxHistory mailbox) {
-        if (mailbox.phase != MailboxHistory.Phase.SERVED) { return; }
+        if (mailbox.phase != MailboxHistory.Phase.SERVED) {
+            return;
+        }
         Mailbox state = mailbox.state;
         for (Group group : state.groups) {
-            if (group.error != null) { cleanupOperator.resumeGroup(mailbox.name, group.getName(), false); }
+            if (group.error != null) {
+                cleanupOperator.resumeGroup(mailbox.name, group.getName(), false);
+            }
         }
-        if (!state.getDeadLetters().isEmpty()) { cleanupOperator.deleteDeadLetters(mailbox.name); }
-        state.subscriptions.forEach(subscription -> cleanupCalls.trackCall("delete " + subscription.name(), mailbox.name,
-                cleanupOperator.client.openSubscription(mailbox.name, subscription.name()).thenCompose(opened -> opened.delete())));
+        if (!state.getDeadLetters().isEmpty()) {
+            cleanupOperator.deleteDeadLetters(mailbox.name);
+        }
+        state.subscriptions.forEach(subscription -> cleanupCalls.trackCall(
+                "delete " + subscription.name(),
+                mailbox.name,
+                cleanupOperator
+                        .client
+                        .openSubscription(mailbox.name, subscription.name())
+                        .thenCompose(opened -> opened.delete())));
         if (state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0) {
             if (checked.cluster().getHandlers().hasVetoed()) {
-                List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(mailbox.name)).forEach(scope -> cleanupOperator.setController(scope, null));
+                List.of(
+                                ControllerScope.CLUSTER,
+                                ControllerScope.ofSite("site-0"),
+                                ControllerScope.ofMailbox(mailbox.name))
+                        .forEach(scope -> cleanupOperator.setController(scope, null));
             }
             cleanupOperator.attachGroup(mailbox.name, groups.defineGroup("last", null, false));
         }
     }
 
-    private void createMailbox(String name) { drawOperator().createMailbox(groups.defineMailbox(name, null)); }
+    private void createMailbox(String name) {
+        drawOperator().createMailbox(groups.defineMailbox(name, null));
+    }
 
-    private Operator drawOperator() { return scheduler.drawElement(operators); }
+    private Operator drawOperator() {
+        return scheduler.drawElement(operators);
+    }
 
-    private String drawMailbox() { return scheduler.drawElement(profile.mailboxNames()); }
+    private String drawMailbox() {
+        return scheduler.drawElement(profile.mailboxNames());
+    }
 
-    private String drawSelector() { return scheduler.drawChance(0.1) ? ALL_MAILBOXES : drawMailbox(); }
+    private String drawSelector() {
+        return scheduler.drawChance(0.1) ? ALL_MAILBOXES : drawMailbox();
+    }
 
-    private String drawGroup() { return scheduler.drawElement(GroupFactory.NAMES); }
+    private String drawGroup() {
+        return scheduler.drawElement(GroupFactory.NAMES);
+    }
 }

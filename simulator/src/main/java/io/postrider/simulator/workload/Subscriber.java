@@ -1,5 +1,20 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one durable subscription, one call at a time, and checks P1 and P2 for what it receives. */
 final class Subscriber {
     private final CheckedCluster checked;
@@ -30,7 +45,9 @@ final class Subscriber {
     }
 
     void runRandomStep() {
-        if (busy) { return; }
+        if (busy) {
+            return;
+        }
         Scheduler scheduler = checked.cluster().getScheduler();
         if (subscription == null) {
             startCall("openSubscription", client.openSubscription(mailbox, name), this::onOpened);
@@ -66,7 +83,10 @@ final class Subscriber {
         byte[] body = received.body().bytes().copyBytes();
         SentMessage message = checked.history().identifyMessage(body);
         long offset = received.offset();
-        checked.require(Property.P2, message.isAcceptedAs(new ReceivedMessage(offset, received.sender(), received.sequence(), received.acceptedAtMs(), body)),
+        checked.require(
+                Property.P2,
+                message.isAcceptedAs(new ReceivedMessage(
+                        offset, received.sender(), received.sequence(), received.acceptedAtMs(), body)),
                 () -> name + " received " + received + ", which is not the record of " + message);
         MailboxHistory accepting = Objects.requireNonNull(message.acceptance).mailbox();
         if (accepting != source) {
@@ -76,7 +96,10 @@ final class Subscriber {
             minimumOffset = confirmedCursor;
             requiredOffset = confirmedCursor;
         }
-        checked.require(Property.P2, offset >= minimumOffset, () -> name + " received " + message + ", expected an offset from " + minimumOffset);
+        checked.require(
+                Property.P2,
+                offset >= minimumOffset,
+                () -> name + " received " + message + ", expected an offset from " + minimumOffset);
         for (long skippedOffset = requiredOffset; skippedOffset < offset; skippedOffset++) {
             SentMessage skipped = accepting.events.get((int) skippedOffset).message();
             checked.require(Property.P1, skipped == null, () -> name + " received " + message + " and not " + skipped);

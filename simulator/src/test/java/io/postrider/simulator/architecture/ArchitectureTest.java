@@ -1,31 +1,35 @@
 package io.postrider.simulator.architecture;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.regex.Pattern;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    private static final List<String> MODULE_ORDER =
-            List.of("protocol", "core", "replication", "script", "transport", "client", "server", "bench", "cli", "simulator");
+    private static final List<String> MODULE_ORDER = List.of(
+            "protocol", "core", "replication", "script", "transport", "client", "server", "bench", "cli", "simulator");
 
-    private static final JavaClasses CLASSES =
-            new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("io.postrider");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.postrider");
 
     /** The adapters that implement the injected disk on real files. */
     private static final String FILE_ADAPTERS = "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile).*";
 
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = JavaClass.Predicates.resideInAnyPackage(
-                    "io.postrider.protocol..", "io.postrider.core..", "io.postrider.replication..", "io.postrider.server.node..")
-            .and(DescribedPredicate.describe("are not file adapters", type -> !type.getName().matches(FILE_ADAPTERS)));
+                    "io.postrider.protocol..",
+                    "io.postrider.core..",
+                    "io.postrider.replication..",
+                    "io.postrider.server.node..")
+            .and(DescribedPredicate.describe(
+                    "are not file adapters", type -> !type.getName().matches(FILE_ADAPTERS)));
 
     @Test
     void modulesDependOnlyOnEarlierModules() {
@@ -42,7 +46,10 @@ class ArchitectureTest {
 
     @Test
     void protocolLogicUsesNoThread() {
-        forbidAccess("java\\.lang\\.Thread\\..*", "java\\.util\\.Timer\\..*", "java\\.lang\\.Object\\.wait\\(.*",
+        forbidAccess(
+                "java\\.lang\\.Thread\\..*",
+                "java\\.util\\.Timer\\..*",
+                "java\\.lang\\.Object\\.wait\\(.*",
                 "java\\.util\\.concurrent\\.(Executors|\\w*ThreadPoolExecutor|ForkJoin\\w+|CountDownLatch|Semaphore|locks)\\..*",
                 "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|orTimeout|completeOnTimeout|delayedExecutor)\\(.*",
                 "java\\..*\\.(parallel|parallelStream|sleep)\\(.*");
@@ -50,34 +57,60 @@ class ArchitectureTest {
 
     @Test
     void protocolLogicUsesNoSocketOrFile() {
-        forbidAccess("java\\.net\\..*", "io\\.netty\\..*", "java\\.nio\\.(file|channels)\\..*", "java\\.io\\.(File|RandomAccessFile).*");
+        forbidAccess(
+                "java\\.net\\..*",
+                "io\\.netty\\..*",
+                "java\\.nio\\.(file|channels)\\..*",
+                "java\\.io\\.(File|RandomAccessFile).*");
     }
 
     @Test
     void protocolLogicUsesNoSystemClock() {
-        forbidAccess("java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)", "java\\.time\\.\\w+\\.now\\(.*",
-                "java\\.time\\.(Clock|InstantSource)\\..*", "java\\.util\\.Date\\.<init>\\(\\)");
+        forbidAccess(
+                "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)",
+                "java\\.time\\.\\w+\\.now\\(.*",
+                "java\\.time\\.(Clock|InstantSource)\\..*",
+                "java\\.util\\.Date\\.<init>\\(\\)");
     }
 
     @Test
     void protocolLogicUsesNoUnseededRandomness() {
-        forbidAccess("java\\.util\\.(Random|SplittableRandom)\\.<init>\\(\\)", "java\\.lang\\.(Strict)?Math\\.random\\(\\)",
-                "java\\.util\\.concurrent\\.ThreadLocalRandom\\..*", "java\\.security\\.SecureRandom\\..*", "java\\.util\\.UUID\\.randomUUID\\(\\)",
-                "java\\.util\\.random\\.RandomGenerator\\.(of|getDefault)\\(.*", "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
+        forbidAccess(
+                "java\\.util\\.(Random|SplittableRandom)\\.<init>\\(\\)",
+                "java\\.lang\\.(Strict)?Math\\.random\\(\\)",
+                "java\\.util\\.concurrent\\.ThreadLocalRandom\\..*",
+                "java\\.security\\.SecureRandom\\..*",
+                "java\\.util\\.UUID\\.randomUUID\\(\\)",
+                "java\\.util\\.random\\.RandomGenerator\\.(of|getDefault)\\(.*",
+                "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
                 "java\\.lang\\.System\\.identityHashCode\\(.*");
     }
 
     private static void forbidDependencies(String module, List<String> forbiddenModules) {
-        noClasses().that().resideInAPackage(formatPackagePattern(module)).should().dependOnClassesThat()
-                .resideInAnyPackage(forbiddenModules.stream().map(ArchitectureTest::formatPackagePattern).toArray(String[]::new)).check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAPackage(formatPackagePattern(module))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(forbiddenModules.stream()
+                        .map(ArchitectureTest::formatPackagePattern)
+                        .toArray(String[]::new))
+                .check(CLASSES);
     }
 
-    private static String formatPackagePattern(String module) { return "io.postrider." + module + ".."; }
+    private static String formatPackagePattern(String module) {
+        return "io.postrider." + module + "..";
+    }
 
     private static void forbidAccess(String... targetPatterns) {
         Pattern pattern = Pattern.compile(String.join("|", targetPatterns));
-        noClasses().that(PROTOCOL_LOGIC).should()
-                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe("its name matches " + pattern, access -> pattern.matcher(access.getTarget().getFullName()).matches()))
+        noClasses()
+                .that(PROTOCOL_LOGIC)
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "its name matches " + pattern,
+                        access -> pattern.matcher(access.getTarget().getFullName())
+                                .matches()))
                 .check(CLASSES);
     }
 }

@@ -2,6 +2,16 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,13 +33,24 @@ class CrashMatrixTest {
         @SuppressWarnings("ImmutableEnumChecker")
         private final List<String> steps;
 
-        Call(String... steps) { this.steps = List.of(steps); }
+        Call(String... steps) {
+            this.steps = List.of(steps);
+        }
     }
 
     /** The source hosts the mailbox first. For a create and a delete, the destination is one more bystander. */
-    enum Victim { SOURCE, DESTINATION, DIRECTORY, CATALOG }
+    enum Victim {
+        SOURCE,
+        DESTINATION,
+        DIRECTORY,
+        CATALOG
+    }
 
-    enum Fault { KILL, FREEZE, CUT_OFF }
+    enum Fault {
+        KILL,
+        FREEZE,
+        CUT_OFF
+    }
 
     /** {@code afterApply} lets the leader apply the entry and send what follows from it before the fault. */
     record Cell(int seed, Call call, String step, boolean afterApply, Victim victim, Fault fault) {}
@@ -63,11 +84,14 @@ class CrashMatrixTest {
         }
         CompletableFuture<Void> injected = scheduleFault(cell, machines.get(cell.victim()));
 
-        scenario.cluster.await(switch (cell.call()) {
-            case MOVE -> scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION)).thenRun(() -> {});
-            case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
-            case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
-        });
+        scenario.cluster.await(
+                switch (cell.call()) {
+                    case MOVE ->
+                        scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION))
+                                .thenRun(() -> {});
+                    case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
+                    case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
+                });
         scenario.cluster.await(injected);
         scenario.stopTraffic();
         stream = stream == null ? scenario.openStream(MAILBOX) : stream;
@@ -76,9 +100,12 @@ class CrashMatrixTest {
         assertThat(scenario.history.mailboxes).hasSize(1);
         MailboxHistory mailbox = scenario.history.mailboxes.values().iterator().next();
         assertThat(mailbox.locations).hasSize(cell.call() == Call.MOVE ? 2 : 1);
-        assertThat(mailbox.phase).isEqualTo(cell.call() == Call.DELETE ? MailboxHistory.Phase.DELETED : MailboxHistory.Phase.SERVED);
+        assertThat(mailbox.phase)
+                .isEqualTo(cell.call() == Call.DELETE ? MailboxHistory.Phase.DELETED : MailboxHistory.Phase.SERVED);
         scenario.finishAndCheck();
-        assertThat(mailbox.groups.get(1).countRuns(Handler.MESSAGE)).isPositive().isEqualTo(stream.acceptedCount);
+        assertThat(mailbox.groups.get(1).countRuns(Handler.MESSAGE))
+                .isPositive()
+                .isEqualTo(stream.acceptedCount);
     }
 
     private Map<Victim, SimulatedMachine> assignMachines() {
@@ -86,7 +113,15 @@ class CrashMatrixTest {
         SimulatedMachine catalog = scenario.getLeaderMachine(ShardIds.CATALOG);
         List<SimulatedMachine> others = new ArrayList<>(scenario.cluster.getMachines());
         others.removeAll(List.of(directory, catalog));
-        return Map.of(Victim.SOURCE, others.get(0), Victim.DESTINATION, others.get(1), Victim.DIRECTORY, directory, Victim.CATALOG, catalog);
+        return Map.of(
+                Victim.SOURCE,
+                others.get(0),
+                Victim.DESTINATION,
+                others.get(1),
+                Victim.DIRECTORY,
+                directory,
+                Victim.CATALOG,
+                catalog);
     }
 
     private CompletableFuture<Void> scheduleFault(Cell cell, SimulatedMachine victim) {
@@ -99,6 +134,8 @@ class CrashMatrixTest {
             }
             injected.complete(null);
         };
-        return scenario.runAtStep(cell.step(), cell.afterApply() ? () -> scenario.scheduler.scheduleMicros(150, fault) : fault).thenCompose(_ -> injected);
+        return scenario.runAtStep(
+                        cell.step(), cell.afterApply() ? () -> scenario.scheduler.scheduleMicros(150, fault) : fault)
+                .thenCompose(_ -> injected);
     }
 }

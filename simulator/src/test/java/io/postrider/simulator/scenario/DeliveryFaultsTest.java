@@ -2,15 +2,40 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.shard.ShardSettings;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Kinds of fault that other systems have had with ownership, outboxes, sender identities and failing handlers. */
 class DeliveryFaultsTest {
     private static final String MAILBOX = "rig";
     private static final int SWEEP_PERIOD_MS = 1600;
     private static final int IDLE_CHANNEL_SWEEPS = 20;
 
-    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3)
-            .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS))
-            .withQueueLimits(2000, Limits.DEFAULT.maxOutboxBytes(), IDLE_CHANNEL_SWEEPS));
+    private final Scenario scenario = new Scenario(
+            1,
+            ClusterSpec.ofMachines(3)
+                    .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS))
+                    .withQueueLimits(2000, Limits.DEFAULT.maxOutboxBytes(), IDLE_CHANNEL_SWEEPS));
     private final SimulatedCluster cluster = scenario.cluster;
     private final History history = scenario.history;
     private final SimulatedMachine owner = scenario.getMachine(0);
@@ -31,7 +56,9 @@ class DeliveryFaultsTest {
         });
         scenario.sendMessages(stream, 1);
         cluster.waitUntil("the new owner has sent the alerts", () -> alerts.events.size() == 2);
-        assertThat(cluster.groupReplicasByShard().get(mailbox.shardId)).filteredOn(replica -> replica.getLeaderTerm() > 0).hasSize(2);
+        assertThat(cluster.groupReplicasByShard().get(mailbox.shardId))
+                .filteredOn(replica -> replica.getLeaderTerm() > 0)
+                .hasSize(2);
 
         scenario.finishAndCheck();
         assertThat(history.findCommittingGroup(staleRuns.getFirst())).isNull();
@@ -42,7 +69,9 @@ class DeliveryFaultsTest {
     void outboxSurvivesCrashesBeforeAndAfterDelivery() {
         scenario.waitUntilHandled(MAILBOX);
         cluster.getHandlers().setBehavior(this::emitAlert);
-        for (int index = 0; index < 3; index++) { stream.sendMessage(20); }
+        for (int index = 0; index < 3; index++) {
+            stream.sendMessage(20);
+        }
         cluster.waitUntil("sends are committed", () -> mailbox.state.getOutboxBytes() > 0);
         assertThat(alerts.events).isEmpty();
         owner.kill();
@@ -59,7 +88,8 @@ class DeliveryFaultsTest {
     void retryAfterEveryRetentionPeriodIsNotAcceptedAgain() {
         List<Runnable> oldRequests = new ArrayList<>();
         SenderHistory sender = scenario.openSender("probe");
-        cluster.getNetwork().addFilter((from, _, _, _, delivery) -> from != sender.client.endpoint() || oldRequests.add(delivery));
+        cluster.getNetwork()
+                .addFilter((from, _, _, _, delivery) -> from != sender.client.endpoint() || oldRequests.add(delivery));
         SendStream idle = sender.getStream(MAILBOX);
         scenario.sendMessages(idle, 2);
         scenario.scheduler.runFor(2L * IDLE_CHANNEL_SWEEPS * SWEEP_PERIOD_MS);
@@ -78,7 +108,8 @@ class DeliveryFaultsTest {
         SendStream refused = stream.sender.getStream("alerts");
         scenario.sendMessages(refused, 1);
         long ownerNodeId = owner.getNodes().getFirst().getInfo().id();
-        SimulatedNetwork.FrameFilter filter = (from, to, _, _, _) -> from.getNodeId() != ownerNodeId || to != stream.sender.client.endpoint();
+        SimulatedNetwork.FrameFilter filter =
+                (from, to, _, _, _) -> from.getNodeId() != ownerNodeId || to != stream.sender.client.endpoint();
         cluster.getNetwork().addFilter(filter);
         SentMessage inDoubt = stream.sendMessage(20);
         refused.sendMessage(3000);
@@ -102,21 +133,29 @@ class DeliveryFaultsTest {
         String faultyHash = mailbox.getGroup("first").state.definition.codeHash();
         cluster.getHandlers().setBehavior(run -> {
             GroupDefinition definition = run.getInvocation().definition();
-            if (definition.name().equals("first") && definition.codeHash().equals(faultyHash)) { run.throwError("celsius is undefined"); }
+            if (definition.name().equals("first") && definition.codeHash().equals(faultyHash)) {
+                run.throwError("celsius is undefined");
+            }
         });
         scenario.sendMessages(stream, 3);
-        assertThat(cluster.await(scenario.operator.waitUntilHandled(Selector.of(MAILBOX), new WaitOptions(false, true))))
-                .singleElement().matches(suspended -> suspended.group().error().message().equals("celsius is undefined"));
-        assertThat(cluster.await(scenario.operator.getStatus()).reasons()).anyMatch(reason -> reason.contains("suspended"));
+        assertThat(cluster.await(
+                        scenario.operator.waitUntilHandled(Selector.of(MAILBOX), new WaitOptions(false, true))))
+                .singleElement()
+                .matches(suspended -> suspended.group().error().message().equals("celsius is undefined"));
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons())
+                .anyMatch(reason -> reason.contains("suspended"));
         assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(1);
         assertThat(mailbox.getGroup("second").countRuns(Handler.MESSAGE)).isEqualTo(4);
 
-        cluster.await(scenario.operator.replaceGroup(Selector.of(MAILBOX), HandlerRuntime.defineGroup("first", "version 2")));
+        cluster.await(
+                scenario.operator.replaceGroup(Selector.of(MAILBOX), HandlerRuntime.defineGroup("first", "version 2")));
         scenario.finishAndCheck();
         assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(4);
     }
 
     private void emitAlert(Run run) {
-        if (run.getInvocation().message() != null) { history.emitMessage(run, "alerts", 20); }
+        if (run.getInvocation().message() != null) {
+            history.emitMessage(run, "alerts", 20);
+        }
     }
 }

@@ -2,7 +2,19 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.environment.SimulatedDisk;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SentMessage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,7 +58,8 @@ class DiskFaultsTest {
     void powerLossDuringAWriteLosesNoAcknowledgedMessage(int operationCount) {
         scenario.startTraffic(stream, 5000);
         leader.runAtCrashPoint(operationCount, leader::cutPower);
-        cluster.waitUntil("the leader has lost power", () -> !leader.getNodes().getFirst().isRunning());
+        cluster.waitUntil(
+                "the leader has lost power", () -> !leader.getNodes().getFirst().isRunning());
         leader.start();
         follower.pause();
         scenario.scheduler.runFor(2000);
@@ -55,18 +68,24 @@ class DiskFaultsTest {
         cluster.waitUntil("sends resume", () -> stream.acceptedCount > acceptedCount + 10);
 
         follower.runAtCrashPoint(operationCount, () -> cluster.getMachines().forEach(SimulatedMachine::cutPower));
-        cluster.waitUntil("all machines have lost power", () -> !leader.getNodes().getFirst().isRunning());
+        cluster.waitUntil(
+                "all machines have lost power",
+                () -> !leader.getNodes().getFirst().isRunning());
         assertThat(stream.messages).anyMatch(message -> message.outcome == SentMessage.Outcome.ACKNOWLEDGED);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"segment", "snapshot"})
     void damagedFilesAreRepairedFromThePeers(String fileKind) {
-        for (int round = 0; round < 20; round++) { scenario.sendMessages(stream, 20); }
+        for (int round = 0; round < 20; round++) {
+            scenario.sendMessages(stream, 20);
+        }
         scenario.scheduler.runFor(1000);
         follower.kill();
         SimulatedDisk disk = follower.getDisks().getFirst();
-        List<String> names = disk.listFiles().stream().filter(name -> name.contains(fileKind)).toList();
+        List<String> names = disk.listFiles().stream()
+                .filter(name -> name.contains(fileKind))
+                .toList();
         assertThat(names).isNotEmpty();
         names.forEach(disk::corruptFile);
         follower.start();
@@ -91,7 +110,8 @@ class DiskFaultsTest {
         scenario.sendMessages(stream, 8);
         scenario.waitUntilHandled(MAILBOX);
         cluster.getHandlers().setBehavior(HandlerBehavior.NO_EFFECTS);
-        CompletableFuture<?> filled = scenario.runAtStep("ReserveMailbox", () -> follower.getDisks().forEach(disk -> disk.limitFreeBytes(0)));
+        CompletableFuture<?> filled =
+                scenario.runAtStep("ReserveMailbox", () -> follower.getDisks().forEach(disk -> disk.limitFreeBytes(0)));
         CompletableFuture<?> move = scenario.startMove(MAILBOX, follower);
         cluster.await(filled);
         scenario.startTraffic(stream, 20_000);

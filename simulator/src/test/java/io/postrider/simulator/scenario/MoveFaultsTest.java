@@ -3,7 +3,37 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.NetworkFaults;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
@@ -13,7 +43,8 @@ class MoveFaultsTest {
     private static final String STEPS = "io.postrider.simulator.scenario.Scenario#MOVE_STEPS";
     private static final long MAX_BACKLOG_BYTES = 64 << 10;
 
-    private final Scenario scenario = new Scenario(1, Scenario.createSpec(5).withQueueLimits(MAX_BACKLOG_BYTES, Limits.DEFAULT.maxOutboxBytes(), 60));
+    private final Scenario scenario = new Scenario(
+            1, Scenario.createSpec(5).withQueueLimits(MAX_BACKLOG_BYTES, Limits.DEFAULT.maxOutboxBytes(), 60));
     private final SimulatedCluster cluster = scenario.cluster;
     private final SimulatedMachine source = scenario.getMachine(3);
     private final SimulatedMachine destination = scenario.getMachine(4);
@@ -29,8 +60,12 @@ class MoveFaultsTest {
 
     @Test
     void thirtyHopsUnderStaleRoutesLoseAndSwapNothing() {
-        for (long periodMicros : List.of(500, 1000, 3000, 20_000, 100_000)) { scenario.startTraffic(scenario.openStream(MAILBOX), periodMicros); }
-        for (int hop = 0; hop < 30; hop++) { scenario.moveMailbox(MAILBOX, scenario.getMachine(hop % 5)); }
+        for (long periodMicros : List.of(500, 1000, 3000, 20_000, 100_000)) {
+            scenario.startTraffic(scenario.openStream(MAILBOX), periodMicros);
+        }
+        for (int hop = 0; hop < 30; hop++) {
+            scenario.moveMailbox(MAILBOX, scenario.getMachine(hop % 5));
+        }
         scenario.waitUntilHandled(MAILBOX);
         assertThat(group.countRuns(Handler.ARRIVAL)).isEqualTo(30);
         assertThat(scenario.countRefusals(DataResponse.Reason.NOT_HERE)).isGreaterThanOrEqualTo(30);
@@ -38,7 +73,9 @@ class MoveFaultsTest {
 
     @Test
     void sendsToAClosingOwnerAreRedirected() {
-        List<CompletableFuture<Void>> steps = Scenario.MOVE_STEPS.stream().map(step -> scenario.runAtStep(step, () -> stream.sendMessage(20))).toList();
+        List<CompletableFuture<Void>> steps = Scenario.MOVE_STEPS.stream()
+                .map(step -> scenario.runAtStep(step, () -> stream.sendMessage(20)))
+                .toList();
         enlargeBriefcase();
         scenario.moveMailbox(MAILBOX, destination);
         steps.forEach(cluster::await);
@@ -49,8 +86,9 @@ class MoveFaultsTest {
     void newRouteDoesNotOvertakeDelayedOldRoute() {
         List<Runnable> delayedFrames = new ArrayList<>();
         long sourceNodeId = source.getNodes().getFirst().getInfo().id();
-        SimulatedNetwork.FrameFilter filter = (from, to, _, _, delivery) ->
-                from != stream.sender.client.endpoint() || to.getNodeId() != sourceNodeId || !delayedFrames.add(delivery);
+        SimulatedNetwork.FrameFilter filter = (from, to, _, _, delivery) -> from != stream.sender.client.endpoint()
+                || to.getNodeId() != sourceNodeId
+                || !delayedFrames.add(delivery);
         cluster.getNetwork().addFilter(filter);
         SentMessage delayed = stream.sendMessage(20);
         scenario.moveMailbox(MAILBOX, destination);
@@ -78,20 +116,25 @@ class MoveFaultsTest {
     @Test
     void stalledMoveLeavesMessagesWithTheSender() {
         int sourceShardId = mailbox.shardId;
-        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
-                type != FrameType.REQUEST || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk);
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk);
         cluster.getNetwork().addFilter(filter);
         CompletableFuture<?> move = scenario.startMove(MAILBOX, destination);
         cluster.waitUntil("the mailbox has departed", () -> mailbox.phase == MailboxHistory.Phase.DEPARTED);
         for (int second = 0; second < 30; second++) {
-            for (int index = 0; index < 200; index++) { stream.sendMessage(20); }
+            for (int index = 0; index < 200; index++) {
+                stream.sendMessage(20);
+            }
             scenario.scheduler.runFor(1000);
         }
         assertThat(stream.getUnansweredCount()).isEqualTo(6000);
         assertThat(scenario.countRefusals(DataResponse.Reason.NOT_ARRIVED)).isBetween(1L, 100L);
-        assertThat(scenario.history.getShadows()).allMatch(shadow -> shadow.getState().store.getLiveBytes() < 1000);
+        assertThat(scenario.history.getShadows())
+                .allMatch(shadow -> shadow.getState().store.getLiveBytes() < 1000);
         assertThat(cluster.await(scenario.operator.getStatus()).reports())
-                .anyMatch(report -> report.shardId() == sourceShardId && report.problems().stream().anyMatch(problem -> problem.kind() == ShardReport.Problem.Kind.STALLED_MOVE));
+                .anyMatch(report -> report.shardId() == sourceShardId
+                        && report.problems().stream()
+                                .anyMatch(problem -> problem.kind() == ShardReport.Problem.Kind.STALLED_MOVE));
         cluster.getNetwork().removeFilter(filter);
         cluster.await(move);
     }
@@ -105,7 +148,11 @@ class MoveFaultsTest {
         cluster.await(reached);
         scenario.scheduler.runFor(100);
         assertThat(move).isCompleted();
-        assertThat(cluster.getHandlers().getRuns()).anyMatch(run -> run.getInvocation().message() != null && stream.messages.getLast().isAcceptedAs(run.getInvocation().message()));
+        assertThat(cluster.getHandlers().getRuns())
+                .anyMatch(run -> run.getInvocation().message() != null
+                        && stream.messages
+                                .getLast()
+                                .isAcceptedAs(run.getInvocation().message()));
     }
 
     @ParameterizedTest
@@ -113,7 +160,10 @@ class MoveFaultsTest {
     void moveSurvivesTheDeathOfAFollower(String step) {
         enlargeBriefcase();
         SimulatedMachine follower = cluster.groupReplicasByShard().get(mailbox.shardId).stream()
-                .map(replica -> replica.getNode().getMachine()).filter(machine -> machine != source && machine != destination).findFirst().orElseThrow();
+                .map(replica -> replica.getNode().getMachine())
+                .filter(machine -> machine != source && machine != destination)
+                .findFirst()
+                .orElseThrow();
         CompletableFuture<?> reached = scenario.runAtStep(step, follower::destroy);
         scenario.moveMailbox(MAILBOX, destination);
         cluster.await(reached);
@@ -126,11 +176,14 @@ class MoveFaultsTest {
         scenario.createMailbox("neighbour", source, "check");
         SendStream neighbour = scenario.openStream("neighbour");
         GroupCode code = HandlerRuntime.defineGroup("stuck", "endless loop").code();
-        cluster.await(scenario.operator.attachGroup(Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 3_600_000)));
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 3_600_000)));
         List<Run> hangingRuns = new ArrayList<>();
         cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();
-            if (invocation.message() != null && invocation.definition().name().equals("stuck") && invocation.node().machine().equals(source.getName())) {
+            if (invocation.message() != null
+                    && invocation.definition().name().equals("stuck")
+                    && invocation.node().machine().equals(source.getName())) {
                 run.setDurationMs(3_000_000);
                 hangingRuns.add(run);
             }
@@ -142,7 +195,11 @@ class MoveFaultsTest {
         scenario.scheduler.runFor(100);
         scenario.sendMessages(neighbour, 1);
         scenario.waitUntilHandled("neighbour");
-        assertThat(cluster.await(scenario.operator.describeMailbox(MAILBOX)).orElseThrow().description().movePhase()).isNotNull();
+        assertThat(cluster.await(scenario.operator.describeMailbox(MAILBOX))
+                        .orElseThrow()
+                        .description()
+                        .movePhase())
+                .isNotNull();
         scenario.scheduler.runFor(5000);
         assertThat(move).isCompleted();
     }

@@ -1,11 +1,45 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.core.directory.DirectoryCommand;
+import io.postrider.core.shard.ShardSettings;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.LogEntry;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterObserver;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** A running cluster with all checkers, and the steps from which scripted tests are built. */
 public final class Scenario {
     /** The log entries of a move, in order. */
-    static final List<String> MOVE_STEPS = List.of("Move", "ReserveMailbox", "ApplyChunk", "Depart", "ApplyLastChunk", "ChangeLocations", "Release");
+    static final List<String> MOVE_STEPS =
+            List.of("Move", "ReserveMailbox", "ApplyChunk", "Depart", "ApplyLastChunk", "ChangeLocations", "Release");
 
     public final SimulatedCluster cluster;
     public final Scheduler scheduler;
@@ -19,7 +53,9 @@ public final class Scenario {
 
     public Scenario(long seed, ClusterSpec spec) {
         scheduler = new Scheduler(seed);
-        if (Boolean.getBoolean("trace")) { scheduler.setTraceOutput(System.out::println); }
+        if (Boolean.getBoolean("trace")) {
+            scheduler.setTraceOutput(System.out::println);
+        }
         checked = CheckedCluster.create(scheduler, spec, EnumSet.allOf(Property.class));
         cluster = checked.cluster();
         history = checked.history();
@@ -28,7 +64,10 @@ public final class Scenario {
             public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
                 if (index > committedIndexes.getOrDefault(replica.getShardId(), 0L)) {
                     committedIndexes.put(replica.getShardId(), index);
-                    listSteps(replica.getShardId(), entry).stream().map(tasksByStep::remove).filter(Objects::nonNull).forEach(Runnable::run);
+                    listSteps(replica.getShardId(), entry).stream()
+                            .map(tasksByStep::remove)
+                            .filter(Objects::nonNull)
+                            .forEach(Runnable::run);
                 }
             }
         });
@@ -40,17 +79,26 @@ public final class Scenario {
     /** Returns a spec whose chunks are so small that a briefcase of 1 KiB is copied in advance. */
     public static ClusterSpec createSpec(int machineCount) {
         ShardSettings defaults = ShardSettings.DEFAULT;
-        return ClusterSpec.ofMachines(machineCount).withShardSettings(new ShardSettings(defaults.commitAgeMs(), defaults.commitEventCount(), 512, defaults.sweepPeriodMs()));
+        return ClusterSpec.ofMachines(machineCount)
+                .withShardSettings(new ShardSettings(
+                        defaults.commitAgeMs(), defaults.commitEventCount(), 512, defaults.sweepPeriodMs()));
     }
 
     private static List<String> listSteps(int shardId, Slice entry) {
-        if (ShardIds.isDataShard(shardId)) { return LogEntry.CODEC.decode(entry).commands().stream().map(Scenario::getStepName).toList(); }
-        return shardId == ShardIds.CATALOG ? List.of() : List.of(DirectoryCommand.CODEC.decode(entry).getClass().getSimpleName());
+        if (ShardIds.isDataShard(shardId)) {
+            return LogEntry.CODEC.decode(entry).commands().stream()
+                    .map(Scenario::getStepName)
+                    .toList();
+        }
+        return shardId == ShardIds.CATALOG
+                ? List.of()
+                : List.of(DirectoryCommand.CODEC.decode(entry).getClass().getSimpleName());
     }
 
     private static String getStepName(Command command) {
         return switch (command) {
-            case Command.ApplyOperation apply -> apply.group().operation().getClass().getSimpleName();
+            case Command.ApplyOperation apply ->
+                apply.group().operation().getClass().getSimpleName();
             case Command.ApplyChunk apply when apply.chunk().last() -> "ApplyLastChunk";
             default -> command.getClass().getSimpleName();
         };
@@ -67,16 +115,24 @@ public final class Scenario {
     }
 
     public void waitUntilSettled() {
-        cluster.waitUntilNoProblem(() -> cluster.findReplicationGap() == null && cluster.await(operator.getStatus()).settled()
-                ? null : Map.entry(Property.LIVENESS, "the cluster has not settled: " + cluster.findReplicationGap()));
+        cluster.waitUntilNoProblem(() -> cluster.findReplicationGap() == null
+                        && cluster.await(operator.getStatus()).settled()
+                ? null
+                : Map.entry(Property.LIVENESS, "the cluster has not settled: " + cluster.findReplicationGap()));
     }
 
-    public SimulatedMachine getMachine(int index) { return cluster.getMachines().get(index); }
+    public SimulatedMachine getMachine(int index) {
+        return cluster.getMachines().get(index);
+    }
 
-    public SimulatedMachine getLeaderMachine(int shardId) { return cluster.findLeader(shardId).getNode().getMachine(); }
+    public SimulatedMachine getLeaderMachine(int shardId) {
+        return cluster.findLeader(shardId).getNode().getMachine();
+    }
 
     public CompletableFuture<Void> startCreation(String name, SimulatedMachine machine, String... groupNames) {
-        List<GroupSpec> groups = Arrays.stream(groupNames).map(group -> HandlerRuntime.defineGroup(group, "version 1")).toList();
+        List<GroupSpec> groups = Arrays.stream(groupNames)
+                .map(group -> HandlerRuntime.defineGroup(group, "version 1"))
+                .toList();
         return operator.createMailbox(new MailboxSpec(name, Target.ofMachine(machine.getName()), groups, null));
     }
 
@@ -90,9 +146,13 @@ public final class Scenario {
         return operator.moveMailbox(Selector.of(name), Target.ofMachine(machine.getName()));
     }
 
-    public void moveMailbox(String name, SimulatedMachine machine) { cluster.await(startMove(name, machine)); }
+    public void moveMailbox(String name, SimulatedMachine machine) {
+        cluster.await(startMove(name, machine));
+    }
 
-    public void waitUntilHandled(String name) { cluster.await(operator.waitUntilHandled(Selector.of(name))); }
+    public void waitUntilHandled(String name) {
+        cluster.await(operator.waitUntilHandled(Selector.of(name)));
+    }
 
     /** Opens a sender on a new device. It is unnamed if {@code name} is null. */
     public SenderHistory openSender(String name) {
@@ -110,11 +170,15 @@ public final class Scenario {
 
     /** Sends {@code count} messages and waits for their answers. */
     public void sendMessages(SendStream stream, int count) {
-        for (int index = 0; index < count; index++) { stream.sendMessage(20); }
+        for (int index = 0; index < count; index++) {
+            stream.sendMessage(20);
+        }
         waitUntilAnswered(stream);
     }
 
-    public void waitUntilAnswered(SendStream stream) { cluster.waitUntil(stream + " has its answers", () -> stream.getUnansweredCount() == 0); }
+    public void waitUntilAnswered(SendStream stream) {
+        cluster.waitUntil(stream + " has its answers", () -> stream.getUnansweredCount() == 0);
+    }
 
     /** Sends without waiting for answers, until the stream fails or {@link #stopTraffic} is called. */
     public void startTraffic(SendStream stream, long periodMicros) {
@@ -124,10 +188,14 @@ public final class Scenario {
         }
     }
 
-    public void stopTraffic() { trafficStopped = true; }
+    public void stopTraffic() {
+        trafficStopped = true;
+    }
 
     /** Counts the runs of messages that a shard refused for {@code reason}. */
-    public long countRefusals(DataResponse.Reason reason) { return cluster.getCoverage().getCount("refusal " + reason); }
+    public long countRefusals(DataResponse.Reason reason) {
+        return cluster.getCoverage().getCount("refusal " + reason);
+    }
 
     /** Ends the traffic and the faults, and waits until every checker is satisfied. */
     public void finishAndCheck() {
