@@ -1,8 +1,8 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.Membership;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.runtime.Role;
@@ -35,14 +35,14 @@ public final class SimulatedCluster {
     public static final long DEFAULT_TIMEOUT_MS = 300_000;
 
     private static final int SEED_COUNT = 3;
-    
+
     private static final long POLL_PERIOD_MS = 50;
 
     final List<ClusterObserver> observers = new ArrayList<>();
 
     FailureDomain failureDomain = FailureDomain.MACHINE;
 
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final ClusterSpec spec;
     private final SimulatedNetwork network;
     private final HandlerRuntime handlers;
@@ -102,18 +102,25 @@ private final Scheduler scheduler;
     }
 
     /** Returns the addresses that nodes and clients get when they start. A caller may change the list. */
-public List<NodeInfo> getSeeds() { return seeds; }
+    public List<NodeInfo> getSeeds() {
+        return seeds;
+    }
 
-public void setFailureDomain(FailureDomain failureDomain) { this.failureDomain = failureDomain; }
+    public void setFailureDomain(FailureDomain failureDomain) {
+        this.failureDomain = failureDomain;
+    }
 
     public void addObserver(ClusterObserver observer) {
         observers.add(observer);
     }
 
     /** Adds a machine without starting it. */
-    public SimulatedMachine addMachine() { return addMachine("region-0", "site-" + (machines.size() % spec.siteCount())); }
+    public SimulatedMachine addMachine() {
+        return addMachine("region-0", "site-" + (machines.size() % spec.siteCount()));
+    }
 
-public SimulatedMachine addMachine(String region, String site) { SimulatedMachine machine = new SimulatedMachine(this, "machine-" + machines.size(), region, site);
+    public SimulatedMachine addMachine(String region, String site) {
+        SimulatedMachine machine = new SimulatedMachine(this, "machine-" + machines.size(), region, site);
         machines.add(machine);
         return machine;
     }
@@ -196,7 +203,8 @@ public SimulatedMachine addMachine(String region, String site) { SimulatedMachin
             }
         }
         return currentMachines.size()
-                >= Math.max(Membership.REPLICA_COUNT,
+                >= Math.max(
+                        Membership.REPLICA_COUNT,
                         leader.getReplica().getMembership().voters().size());
     }
 

@@ -15,13 +15,14 @@ public final class SimulatedMachine {
     public static final long NORMAL_DISK_LATENCY_NANOS = 2 * Scheduler.NANOS_PER_MS;
 
     /** The situation under which the coverage counts {@link #cutPower}. */
-public static final String POWER_LOSS = "power loss";
+    public static final String POWER_LOSS = "power loss";
 
-private static final int FIRST_PORT = 7000;
+    private static final int FIRST_PORT = 7000;
 
     private final SimulatedCluster cluster;
     private final Host host;
-    private final String region; private final String site;
+    private final String region;
+    private final String site;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private long maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
     private int createdNodeCount;
@@ -30,9 +31,11 @@ private static final int FIRST_PORT = 7000;
 
     SimulatedMachine(SimulatedCluster cluster, String name, String region, String site) {
         this.cluster = cluster;
-        this.region = region; this.site = site;
+        this.region = region;
+        this.site = site;
         host = cluster.getNetwork().addHost(name);
-        createNodes(); }
+        createNodes();
+    }
 
     public Host getHost() {
         return host;
@@ -78,7 +81,8 @@ private static final int FIRST_PORT = 7000;
 
     /** Stops all nodes without closing their connections, and loses a random part of their unsynced writes. */
     public void cutPower() {
-        host.setPowered(false); cluster.getCoverage().count(POWER_LOSS);
+        host.setPowered(false);
+        cluster.getCoverage().count(POWER_LOSS);
         for (SimulatedNode node : nodes) {
             node.kill();
             node.getDisks().replaceAll(SimulatedDisk::copyAfterPowerLoss);
@@ -93,14 +97,18 @@ private static final int FIRST_PORT = 7000;
 
     /** Replaces the nodes with new, stopped ones at the same addresses. */
     public void installEmptyDisk() {
-        destroy(); createNodes(); }
+        destroy();
+        createNodes();
+    }
 
-private void createNodes() { ClusterSpec spec = cluster.getSpec();
+    private void createNodes() {
+        ClusterSpec spec = cluster.getSpec();
         for (int nodeIndex = 0; nodeIndex < spec.nodesPerMachine(); nodeIndex++) {
             long nodeId = cluster.getScheduler().getRandom().nextLong(1, 1L << 48);
-            NodeInfo info = new NodeInfo(
-                    nodeId, getName(), FIRST_PORT + nodeIndex, spec.loopCount(), region, site, getName());
-            nodes.add(new SimulatedNode(cluster, this, info, "m" + index + ".n" + createdNodeCount++));
+            NodeInfo info =
+                    new NodeInfo(nodeId, getName(), FIRST_PORT + nodeIndex, spec.loopCount(), region, site, getName());
+            nodes.add(new SimulatedNode(
+                    cluster, this, info, getName().replace("machine-", "m") + ".n" + createdNodeCount++));
         }
     }
 

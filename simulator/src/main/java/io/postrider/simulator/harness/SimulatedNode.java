@@ -1,9 +1,7 @@
 package io.postrider.simulator.harness;
 
-import java.io.IOException;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.policy.RequestValidator;
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.codec.Slice;
@@ -19,6 +17,7 @@ import io.postrider.simulator.environment.SimulatedExecutor;
 import io.postrider.simulator.environment.SimulatedLoop;
 import io.postrider.simulator.environment.SimulatedPages;
 import io.postrider.simulator.environment.SimulatedProcess;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     private static final long RESTART_DELAY_MS = 1000;
 
-private final SimulatedCluster cluster;
+    private final SimulatedCluster cluster;
     private final SimulatedMachine machine;
-    
+
     private final String label;
     private final List<ObservedReplica> replicas = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
@@ -38,7 +37,8 @@ private final SimulatedCluster cluster;
     private final List<SimulatedDisk> disks = new ArrayList<>();
     private @Nullable SimulatedProcess process;
     private @Nullable NodeRuntime runtime;
-    private SimulatedPages pages; private NodeInfo info;
+    private SimulatedPages pages;
+    private NodeInfo info;
 
     SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, NodeInfo info, String label) {
         this.cluster = cluster;
@@ -81,11 +81,15 @@ private final SimulatedCluster cluster;
     }
 
     /** Takes effect at the next start. */
-public void changePort(int port) { info = new NodeInfo(info.id(), info.host(), port, info.loopCount(), info.region(), info.site(), info.machine()); }
+    public void changePort(int port) {
+        info = new NodeInfo(info.id(), info.host(), port, info.loopCount(), info.region(), info.site(), info.machine());
+    }
 
-public List<Endpoint> getEndpoints() { return endpoints; }
+    public List<Endpoint> getEndpoints() {
+        return endpoints;
+    }
 
-public List<SimulatedEngine> getEngines() {
+    public List<SimulatedEngine> getEngines() {
         return engines;
     }
 
@@ -115,7 +119,8 @@ public List<SimulatedEngine> getEngines() {
         NodeConfig config = new NodeConfig(
                 info,
                 new ProcessInfo(1, label, ""),
-                List.copyOf(cluster.getSeeds()), cluster.failureDomain,
+                List.copyOf(cluster.getSeeds()),
+                cluster.failureDomain,
                 new RequestValidator(spec.limits(), false),
                 spec.settings());
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {
@@ -132,16 +137,16 @@ public List<SimulatedEngine> getEngines() {
     }
 
     /** Does what a service manager does with a process that exits. */
-private void restartAfterError(SimulatedProcess failed, IOException cause) {
- if (process == failed) {
-  cluster.getScheduler().trace(() -> "fatal error: " + cause);
-  cluster.getCoverage().count("exit after a disk error");
-  kill();
-  cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, machine::start);
- }
-}
+    private void restartAfterError(SimulatedProcess failed, IOException cause) {
+        if (process == failed) {
+            cluster.getScheduler().trace(() -> "fatal error: " + cause);
+            cluster.getCoverage().count("exit after a disk error");
+            kill();
+            cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, machine::start);
+        }
+    }
 
-private LoopEnvironment createLoop(SimulatedProcess owner, SimulatedDisk disk) {
+    private LoopEnvironment createLoop(SimulatedProcess owner, SimulatedDisk disk) {
         SimulatedLoop loop = new SimulatedLoop(owner);
         Endpoint endpoint = new Endpoint(cluster.getNetwork(), owner, Role.NODE, info.id());
         SimulatedEngine engine = new SimulatedEngine(cluster.getHandlers(), loop, info);

@@ -3,8 +3,8 @@ package io.postrider.simulator.workload;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.RecoveryMode;
-import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.simulator.environment.Scheduler;
@@ -26,8 +26,9 @@ import java.util.function.Consumer;
  * may lose data that it had synced, and the next only after the cluster has three current replicas again.
  */
 public final class RandomFaults implements ClusterObserver {
-    
-    private static final int MAX_MACHINE_COUNT = 8; private static final long OPERATOR_DELAY_MS = 5000;
+
+    private static final int MAX_MACHINE_COUNT = 8;
+    private static final long OPERATOR_DELAY_MS = 5000;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -36,8 +37,9 @@ public final class RandomFaults implements ClusterObserver {
     private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
     private SimulatedMachine target;
     private int entriesUntilFault;
-    
-    private long powerLossCountAtNodeLoss = Long.MAX_VALUE; private boolean stopped;
+
+    private long powerLossCountAtNodeLoss = Long.MAX_VALUE;
+    private boolean stopped;
 
     public RandomFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -75,7 +77,8 @@ public final class RandomFaults implements ClusterObserver {
                         () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
         addFault("full disk", 2, this::fillDisk);
         addFault("new machine", 1, _ -> addMachine());
-        addFault("failed fsync",
+        addFault(
+                "failed fsync",
                 1,
                 machine -> scheduler.drawElement(machine.getDisks()).failNextSync());
         addDataLoss("corrupt file", 3, this::corruptFiles);
@@ -113,21 +116,25 @@ public final class RandomFaults implements ClusterObserver {
     public void stop() {
         stopped = true;
         cluster.removeFaults();
- if (countPowerLosses() > powerLossCountAtNodeLoss) { trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations()); }
-}
+        if (countPowerLosses() > powerLossCountAtNodeLoss) {
+            trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
+        }
+    }
 
-private long countPowerLosses() { return cluster.getCoverage().getCount(SimulatedMachine.POWER_LOSS); }
+    private long countPowerLosses() {
+        return cluster.getCoverage().getCount(SimulatedMachine.POWER_LOSS);
+    }
 
-/** With one replica gone for good and another rebooted, a shard rightly waits for the operator. */
-private void trustDisksIfStalled(ClusterClient operator) {
- scheduler.scheduleMs(OPERATOR_DELAY_MS, () -> {
-  if (cluster.findReplicationGap() != null) {
-   cluster.getCoverage().count("recover --trust-disks");
-   var _ = operator.recover(RecoveryMode.TRUST_DISKS).whenComplete((_, _) -> trustDisksIfStalled(operator));
-  }
- });
-}
-
+    /** With one replica gone for good and another rebooted, a shard rightly waits for the operator. */
+    private void trustDisksIfStalled(ClusterClient operator) {
+        scheduler.scheduleMs(OPERATOR_DELAY_MS, () -> {
+            if (cluster.findReplicationGap() != null) {
+                cluster.getCoverage().count("recover --trust-disks");
+                var _ = operator.recover(RecoveryMode.TRUST_DISKS)
+                        .whenComplete((_, _) -> trustDisksIfStalled(operator));
+            }
+        });
+    }
 
     private void injectFaultOn(SimulatedMachine machine) {
         if (!stopped && !machine.getNodes().isEmpty()) {
@@ -143,11 +150,12 @@ private void trustDisksIfStalled(ClusterClient operator) {
 
     private void addDataLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
         addFault(name, weight, machine -> {
-            if ( cluster.findReplicationGap() == null) {
+            if (cluster.findReplicationGap() == null) {
                 List<SimulatedNode> nodes = List.copyOf(machine.getNodes());
                 cluster.getCoverage().count("data loss by " + name);
                 scheduler.trace(() -> machine + " loses data: " + name);
-                injectFault(() -> fault.accept(machine), machine::start); powerLossCountAtNodeLoss = nodes.equals(machine.getNodes()) ? Long.MAX_VALUE : countPowerLosses();
+                injectFault(() -> fault.accept(machine), machine::start);
+                powerLossCountAtNodeLoss = nodes.equals(machine.getNodes()) ? Long.MAX_VALUE : countPowerLosses();
             }
         });
     }

@@ -1,8 +1,8 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.engine.ReceivedMessage;
