@@ -24,7 +24,7 @@ final class RandomHandlers implements HandlerBehavior {
 
     private final Scheduler scheduler;
     private final History history;
-    
+
     private final Profile profile;
     private final ActionMix effects;
     private final ActionMix faults;
@@ -40,7 +40,7 @@ final class RandomHandlers implements HandlerBehavior {
 
     RandomHandlers(SimulatedCluster cluster, History history, GroupFactory groups, Profile profile) {
         this.history = history;
-        
+
         this.profile = profile;
         scheduler = cluster.getScheduler();
         effectProbability = scheduler.drawElement(List.of(0.02, 0.1, 0.3, 0.5));
