@@ -62,13 +62,18 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
         MicroRaftStorage storage = new MicroRaftStorage(log);
         long entryCount =
                 log.getIndex().getLastIndex() - log.getSnapshotPosition().index();
+        int snapshotInterval =
+                (int) Math.max(entryCount, 1000 + context.getSettings().snapshotLogBytes() / 1024);
+        // MicroRaft keeps a tenth of the interval at its next snapshot, and fails if the restored log is shorter.
+        while (log.getSnapshotPosition().index() % snapshotInterval > snapshotInterval * 4L / 5) {
+            snapshotInterval++;
+        }
         RaftConfig config = RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(context.getTimeoutTicks(0))
                 .setLeaderElectionTimeoutMillis(700)
                 .setMaxPendingLogEntryCount(MAX_PENDING_ENTRY_COUNT)
-                .setCommitCountToTakeSnapshot(
-                        (int) Math.max(entryCount, 1000 + context.getSettings().snapshotLogBytes() / 1024))
+                .setCommitCountToTakeSnapshot(snapshotInterval)
                 .setRaftNodeReportPublishPeriodSecs(100_000)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
@@ -224,7 +229,7 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
         endLeadership();
     }
 
-    long getCommitIndex() {
+    private long getCommitIndex() {
         return node.state().commitIndex();
     }
 
@@ -273,8 +278,9 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
                     return false;
                 }
                 state.matchIndex(Math.min(state.matchIndex(), response.index()));
-                state.nextIndex(Math.min(response.index(), log.getIndex().getLastIndex()) + 2);
-                return true;
+                state.nextIndex(Math.min(response.index(), log.getIndex().getLastIndex()) + 1);
+                node.sendAppendEntriesRequest(new Endpoint(senderId));
+                return false;
             }
         }
         return false;
@@ -290,13 +296,21 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
                 listener.onElected(log.getIndex().getLastIndex());
             }
         }
-        long commitIndex = leader == null ? getCommitIndex() : Math.min(getCommitIndex(), log.getDurableIndex());
+        long commitIndex = leader == null ? getCommitIndex() : Math.min(getCommitIndex(), findMajorityIndex(leader));
         if (commitIndex > log.getCommitIndex()) {
             listener.onCommitted(commitIndex);
         }
         if (leader != null) {
             updateFollowers(leader);
         }
+    }
+
+    /** MicroRaft commits with half of an even number of voters, which does not survive the loss of a disk. */
+    private long findMajorityIndex(LeaderState leader) {
+        long[] indexes = leader.matchIndices(node.state().remoteVotingMembers());
+        indexes[indexes.length - 1] = Long.MAX_VALUE;
+        java.util.Arrays.sort(indexes);
+        return Math.min(log.getDurableIndex(), indexes[(indexes.length - 1) / 2]);
     }
 
     private void updateFollowers(LeaderState leader) {

@@ -132,7 +132,7 @@ final class MicroRaftTransport implements Transport {
                 log.getTerm(),
                 sequence,
                 log.getIndex().getPosition(previousIndex),
-                ((MicroRaftCore) consensus).getCommitIndex(),
+                log.getCommitIndex(),
                 consensus.getReplicatedIndex(),
                 0);
         int maxBytes = context.getSettings().windowBytes();

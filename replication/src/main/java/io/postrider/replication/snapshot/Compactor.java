@@ -20,6 +20,7 @@ public final class Compactor {
     private final StateMachine stateMachine;
     private @Nullable SnapshotWriter writer;
     private @Nullable Relocation relocation;
+    private long neededIndex;
     private long damagedIndex = -1;
     private int writingTickCount;
     private int retryTickCount;
@@ -49,11 +50,8 @@ public final class Compactor {
         retryTickCount = Math.max(0, retryTickCount - 1);
         idleTickCount = stateIndex == indexAtTick ? Math.min(idleTickCount + 1, IDLE_TICKS) : 0;
         indexAtTick = stateIndex;
-        long limitBytes = 2 * PINNED_BYTES_FACTOR * getThresholdBytes();
-        boolean isRetained = neededIndex >= log.getIndex().getBaseIndex()
-                && log.countPinnedBytes(neededIndex) < limitBytes
-                && !context.store().isDiskFull();
-        log.retainEntriesAfter(isRetained ? neededIndex : Long.MAX_VALUE);
+        this.neededIndex = neededIndex;
+        updateRetention();
         onApplied(stateIndex);
         long snapshotIndex = log.getSnapshotPosition().index();
         if (writer == null
@@ -61,7 +59,7 @@ public final class Compactor {
                 && log.getCommitIndex() == snapshotIndex) {
             long entryBytes =
                     log.getIndex().countBytes(snapshotIndex, log.getIndex().getLastIndex());
-            if (log.countPinnedBytes(snapshotIndex) > limitBytes + PINNED_BYTES_FACTOR * entryBytes) {
+            if (log.countPinnedBytes(snapshotIndex) > getRetentionBytes() + PINNED_BYTES_FACTOR * entryBytes) {
                 relocation = new Relocation(log, context.getSettings().frameBytes());
             }
         }
@@ -97,6 +95,17 @@ public final class Compactor {
         return Math.clamp(4 * getSnapshotBytes(), minBytes, getSnapshotBytes() + 8 * minBytes);
     }
 
+    private long getRetentionBytes() {
+        return 2 * PINNED_BYTES_FACTOR * getThresholdBytes();
+    }
+
+    private void updateRetention() {
+        boolean isRetained = neededIndex >= log.getIndex().getBaseIndex()
+                && log.countPinnedBytes(neededIndex) < getRetentionBytes()
+                && !context.store().isDiskFull();
+        log.retainEntriesAfter(isRetained ? neededIndex : Long.MAX_VALUE);
+    }
+
     private long getSnapshotBytes() {
         SnapshotInfo snapshot = log.getSnapshot();
         return snapshot == null ? 0 : snapshot.byteCount();
@@ -130,6 +139,8 @@ public final class Compactor {
                 log.removeEntriesThrough(damagedIndex);
                 damagedIndex = -1;
             }
+            updateRetention();
+            context.store().releaseSegments();
         }
     }
 }

@@ -101,7 +101,7 @@ public final class SegmentStore {
     }
 
     /** Recycles the segments that no shard needs, once the changes that made them unnecessary are durable. */
-    private void releaseSegments() {
+    public void releaseSegments() {
         long neededSequence = writer.getSegment().header().sequence();
         for (ShardLog log : logs.values()) {
             neededSequence = Math.min(neededSequence, log.getFirstNeededSequence());

@@ -1,0 +1,118 @@
+package io.postrider.replication.store;
+
+import static io.postrider.replication.store.StoreFixture.MEMBERSHIP;
+import static io.postrider.replication.store.StoreFixture.appendEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.replication.disk.DiskFile;
+import io.postrider.replication.disk.FileDisk;
+import io.postrider.replication.disk.MetadataFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store and metadata files on the real file system. */
+class SegmentStoreTest {
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void deleteWatermark() throws IOException {
+        Files.deleteIfExists(new FileDisk(directory).getWatermarkPath());
+    }
+
+    @Test
+    void entriesAndStateSurviveReopeningAndTruncation() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        List<byte[]> expected = new ArrayList<>();
+        for (int term = 1; term <= 4; term++) {
+            try (StoreFixture fixture = openStore()) {
+                ShardLog log = term == 1 ? fixture.store.createLog(MEMBERSHIP) : fixture.store.findLog(7);
+                assertThat(log.getTerm()).isEqualTo(term - 1);
+                assertThat(Arrays.deepEquals(fixture.loadPayloads(log).toArray(), expected.toArray()))
+                        .isTrue();
+                log.setTermAndVote(term, 1);
+                expected.subList(expected.size() / 2, expected.size()).clear();
+                for (int bitCount = 0; bitCount <= 22; bitCount++) {
+                    expected.add(new byte[random.nextInt(1 << bitCount)]);
+                    random.nextBytes(expected.getLast());
+                    appendEntry(log, expected.size(), term, expected.getLast());
+                    if (random.nextBoolean()) {
+                        fixture.runTasks();
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void entryIsDurableOnlyAfterItsBatch() throws IOException {
+        try (StoreFixture fixture = openStore()) {
+            ShardLog log = fixture.store.createLog(MEMBERSHIP);
+            appendEntry(log, 1, 1, new byte[10]);
+            assertThat(log.getDurableIndex()).isZero();
+            fixture.runTasks();
+            assertThat(log.getDurableIndex()).isEqualTo(1);
+            appendEntry(log, 1, 2, new byte[10]);
+            assertThat(log.getDurableIndex()).isZero();
+        }
+    }
+
+    @Test
+    void missingWatermarkStartsRecovery() throws IOException {
+        try (StoreFixture fixture = openStore()) {
+            fixture.store.createLog(MEMBERSHIP).finishRecovery();
+        }
+        deleteWatermark();
+        try (StoreFixture fixture = openStore()) {
+            assertThat(fixture.store.findLog(7).isRecovering()).isTrue();
+        }
+    }
+
+    @Test
+    void segmentOfFormatVersionOneOpens() throws IOException {
+        Files.write(directory.resolve("segment-0"), DecoderFuzzTest.readSampleSegment());
+        try (StoreFixture fixture = openStore()) {
+            ShardLog log = fixture.store.findLog(7);
+            assertThat(log.getCommittedMembership()).isEqualTo(MEMBERSHIP);
+            assertThat(log.getVotedFor()).isEqualTo(1);
+            assertThat(log.getIndex().getLastPosition()).isEqualTo(new LogPosition(3, 2));
+            assertThat(fixture.loadPayloads(log)).containsExactly(new byte[] {1, 2, 3}, new byte[] {5});
+        }
+    }
+
+    @Test
+    void unknownFormatVersionIsRefusedByName() throws IOException {
+        List<Slice> parts = new ArrayList<>();
+        new LogRecord(RecordType.SEGMENT_HEADER, 0, 0, 0, Slice.of(new byte[] {2, 0, 0, 0})).encode(0, parts);
+        try (DiskFile file = new FileDisk(directory).openFile("segment-0")) {
+            file.write(0, parts);
+        }
+        assertThatThrownBy(this::openStore).hasMessageContaining("segment-0 has format version 2");
+    }
+
+    @Test
+    void metadataFileIsReplacedAndVerified() throws IOException {
+        MetadataFile file = new MetadataFile(new FileDisk(directory), "state");
+        assertThat(file.read()).isNull();
+        file.write(Slice.of(new byte[4088]));
+        file.write(Slice.of(new byte[] {1, 2}));
+        assertThat(file.read().copyBytes()).containsExactly(1, 2);
+        Files.write(directory.resolve("state"), new byte[] {1, 0, 0, 0, 1, 0, 0, 0, 9});
+        assertThatThrownBy(file::read).hasMessageContaining("state is damaged");
+    }
+
+    private StoreFixture openStore() throws IOException {
+        return new StoreFixture(directory, ReplicationSettings.DEFAULT);
+    }
+}
