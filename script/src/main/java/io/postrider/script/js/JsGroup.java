@@ -2,6 +2,7 @@ package io.postrider.script.js;
 
 import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -92,6 +93,11 @@ final class JsGroup extends LiveGroup {
     protected void discardBriefcase() {
         briefcase = NOT_DECODED;
         largeBriefcase = null;
+    }
+
+    @Override
+    protected int touchBriefcase() {
+        return briefcase instanceof JSOrdinaryObject object ? JsValues.touchStorage(object) : 0;
     }
 
     Object getBriefcase() {

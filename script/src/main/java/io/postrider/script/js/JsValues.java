@@ -1,5 +1,6 @@
 package io.postrider.script.js;
 
+import com.oracle.truffle.api.object.DynamicObject;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSRealm;
 import com.oracle.truffle.js.runtime.JSRuntime;
@@ -14,6 +15,8 @@ import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import io.postrider.protocol.codec.Slice;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /** Inspects and creates GraalJS objects without running script code. */
 final class JsValues {
@@ -21,7 +24,26 @@ final class JsValues {
     private static final TypedArray HEAP_UINT8_ARRAY =
             TypedArrayFactory.Uint8Array.createArrayType(TypedArray.BUFFER_TYPE_ARRAY, false, true);
 
+    private static final VarHandle PRIMITIVE_STORAGE = findStorageField("extVal", int[].class);
+    private static final VarHandle OBJECT_STORAGE = findStorageField("extRef", Object[].class);
+
     private JsValues() {}
+
+    /** Loads the arrays that hold the properties of {@code object} into the processor's cache. */
+    static int touchStorage(DynamicObject object) {
+        int[] primitives = (int[]) PRIMITIVE_STORAGE.get(object);
+        Object[] objects = (Object[]) OBJECT_STORAGE.get(object);
+        return (primitives == null ? 0 : primitives.length) + (objects == null ? 0 : objects.length);
+    }
+
+    private static VarHandle findStorageField(String name, Class<?> type) {
+        try {
+            return MethodHandles.privateLookupIn(DynamicObject.class, MethodHandles.lookup())
+                    .findVarHandle(DynamicObject.class, name, type);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("Truffle must be version 25.0 and on the class path", exception);
+        }
+    }
 
     static boolean isPlainObject(JSRealm realm, Object value) {
         if (!(value instanceof JSOrdinaryObject object) || object instanceof ContextObject) {

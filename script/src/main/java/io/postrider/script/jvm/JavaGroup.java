@@ -81,6 +81,11 @@ final class JavaGroup extends LiveGroup {
         briefcase = NOT_DECODED;
     }
 
+    @Override
+    protected int touchBriefcase() {
+        return briefcase instanceof Object[] array ? array.length : 0;
+    }
+
     private RunMonitor beginRun() {
         context.setGroup(this);
         RunMonitor monitor = context.runContext.getMonitor();

@@ -14,6 +14,7 @@ import java.util.Map;
 final class BatchJob implements Job {
     private static final int TASK_TICKS = 2;
     private static final int BATCH_TICKS = 7;
+    private static final int PREFETCH_TASK_COUNT = 128;
 
     private final WorkBatch batch;
     private final NodeInfo location;
@@ -42,6 +43,9 @@ final class BatchJob implements Job {
         Watchdog watchdog = workspace.getWatchdog();
         int startTick = watchdog.getTickCount();
         for (; taskIndex < batch.getTaskCount(); taskIndex++) {
+            if (taskIndex % PREFETCH_TASK_COUNT == 0) {
+                prefetchGroups(workspace);
+            }
             startTask(
                     workspace,
                     batch.getTask(taskIndex),
@@ -82,6 +86,20 @@ final class BatchJob implements Job {
             loadFailures.put(load.slot(), failure);
         }
         loadingSlot = -1;
+    }
+
+    /** Most briefcases are not in the processor's cache. In a short loop their cache misses overlap. */
+    private void prefetchGroups(Workspace workspace) {
+        int checksum = 0;
+        int endIndex = Math.min(batch.getTaskCount(), taskIndex + PREFETCH_TASK_COUNT);
+        for (int index = taskIndex; index < endIndex; index++) {
+            WorkBatch.Task task = batch.getTask(index);
+            LiveGroup group = workspace.getGroup(task.slot);
+            if (group != null) {
+                checksum += group.touchBriefcase() + (task.mustCommit ? group.touchCommitted() : 0);
+            }
+        }
+        workspace.prefetchChecksum = checksum;
     }
 
     private void startTask(Workspace workspace, WorkBatch.Task task, boolean isLate) {

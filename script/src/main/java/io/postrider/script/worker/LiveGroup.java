@@ -43,6 +43,14 @@ public abstract class LiveGroup {
     /** Returns the change since the previous commit, or null if there is none. */
     protected abstract @Nullable BriefcaseChange commitBriefcase();
 
+    /** Reads the memory that the next run needs, and returns an arbitrary number that depends on it. */
+    protected abstract int touchBriefcase();
+
+    /** Like {@link #touchBriefcase}, for the next commit. */
+    final int touchCommitted() {
+        return committed instanceof BriefcaseChange.Whole whole ? whole.value().length : 0;
+    }
+
     /** Drops the live briefcase, with any uncommitted changes. */
     protected abstract void discardBriefcase();
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** The disposable state of one script thread: its slots, and a runtime for each language that it has needed. */
 final class Workspace implements AutoCloseable {
 
+    /** Never read. Writing it keeps the compiler from removing the loads that prefetch briefcases. */
+    int prefetchChecksum;
+
     private final ProcessServices services;
     private final RunContext context;
     private @Nullable LiveGroup[] slots = new LiveGroup[0];
