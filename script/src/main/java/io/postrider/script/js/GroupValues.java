@@ -47,7 +47,8 @@ final class GroupValues {
             defineProperty(
                     group,
                     "jar",
-                    JsValues.createUint8Array(realm, code.content().clone()),
+                    JsValues.createUint8Array(
+                            realm.getContext(), realm, code.content().clone()),
                     true);
         } else {
             defineProperty(group, "source", new String(code.content(), StandardCharsets.UTF_8), true);

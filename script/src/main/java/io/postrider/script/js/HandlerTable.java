@@ -40,6 +40,15 @@ final class HandlerTable {
         return mask;
     }
 
+    JSObject getDefinition() {
+        return definition;
+    }
+
+    @Nullable
+    JSFunctionObject findHandler(Handler handler) {
+        return functions[handler.ordinal()];
+    }
+
     boolean hasHandler(Handler handler) {
         return functions[handler.ordinal()] != null;
     }

@@ -18,12 +18,14 @@ import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.ValueTag;
 import io.postrider.protocol.value.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes values into GraalJS objects. Its context must be entered. */
 final class JsDecoder {
     private final JSRealm realm;
+    private final StringCache strings;
     private final int maxDepth;
     private final ValueReader reader = new ValueReader();
     private final ShapeCache<ObjectFactory> factories;
@@ -32,10 +34,15 @@ final class JsDecoder {
 
     private boolean hasReferences;
 
-    JsDecoder(JSRealm realm, int maxNestingDepth) {
+    JsDecoder(JSRealm realm, StringCache strings, int maxNestingDepth) {
+        this.strings = strings;
         this.realm = realm;
         maxDepth = Math.min(maxNestingDepth, Values.MAX_DEPTH);
         factories = new ShapeCache<>(512, shape -> new ObjectFactory(realm, shape));
+    }
+
+    ShapeCache<ObjectFactory> getFactories() {
+        return factories;
     }
 
     Object decode(byte[] value) {
@@ -66,10 +73,12 @@ final class JsDecoder {
             return reader.readInt();
         }
         if (tag == ValueTag.FLOAT64) {
-            return readDouble();
+            return canonicalize(reader.readDouble());
         }
-        if (tag == ValueTag.LATIN1 || tag == ValueTag.UTF16) {
-            return Strings.fromJavaString(reader.readString());
+        if (tag == ValueTag.LATIN1) {
+            int start = reader.skipContent();
+            return strings.decodeString(
+                    reader.getArray(), start, reader.getPosition() - start, StandardCharsets.ISO_8859_1);
         }
         int position = reader.getPosition();
         Object value = readOtherValue(tag, depth + 1);
@@ -87,8 +96,9 @@ final class JsDecoder {
                 object.setPrototypeOf(Null.instance);
                 yield object;
             }
+            case ValueTag.UTF16 -> Strings.fromJavaString(reader.readString());
             case ValueTag.ARRAY -> readArray(depth);
-            case ValueTag.BYTES -> JsValues.createUint8Array(realm, reader.readBytes());
+            case ValueTag.BYTES -> JsValues.createUint8Array(realm.getContext(), realm, reader.readBytes());
             case ValueTag.FALSE, ValueTag.TRUE -> reader.readBoolean();
             case ValueTag.BIGINT -> BigInt.fromBigInteger(reader.readBigInteger());
             case ValueTag.DATE -> JSDate.create(realm.getContext(), realm, reader.readDate());
@@ -103,8 +113,7 @@ final class JsDecoder {
     }
 
     /** GraalJS marks the holes of a double array with one NaN bit pattern, so NaN is made canonical. */
-    private double readDouble() {
-        double value = reader.readDouble();
+    static double canonicalize(double value) {
         return Double.isNaN(value) ? Double.NaN : value;
     }
 

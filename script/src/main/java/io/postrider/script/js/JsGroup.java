@@ -2,13 +2,14 @@ package io.postrider.script.js;
 
 import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
 import com.oracle.truffle.js.runtime.Strings;
-import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
+import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.MessageRecord;
+import io.postrider.script.worker.RunMonitor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,24 @@ final class JsGroup extends LiveGroup {
 
     @Override
     protected void runMessage(MessageRecord record) {
-        Object message = sandbox.messages.createMessage(record);
+        HandlerTable handlers = binding.handlers();
+        JSFunctionObject handler = handlers.findHandler(Handler.MESSAGE);
+        if (handler == null) {
+            return;
+        }
         Object context = beginRun();
-        binding.handlers().callHandler(Handler.MESSAGE, message, context);
-        sandbox.runContext.getMonitor().endRun();
+        RunMonitor monitor = sandbox.runContext.getMonitor();
+        if (!binding.dispatcher().tryRun(sandbox, handlers.getDefinition(), handler, context, record)) {
+            // Decoding a large body is not charged to the run.
+            monitor.endRun();
+            Object message = sandbox.messages.createMessage(record);
+            if (sandbox.messages.takeSample()) {
+                binding.dispatcher().specialize(sandbox, handler, record);
+            }
+            monitor.beginJavaScriptRun();
+            handlers.callHandler(Handler.MESSAGE, message, context);
+        }
+        monitor.endRun();
     }
 
     @Override
@@ -97,7 +112,7 @@ final class JsGroup extends LiveGroup {
 
     @Override
     protected int touchBriefcase() {
-        return briefcase instanceof JSOrdinaryObject object ? JsValues.touchStorage(object) : 0;
+        return ObjectPrefetcher.touchObject(briefcase);
     }
 
     Object getBriefcase() {

@@ -1,6 +1,5 @@
 package io.postrider.script.js;
 
-import com.oracle.truffle.api.object.DynamicObject;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSRealm;
 import com.oracle.truffle.js.runtime.JSRuntime;
@@ -15,8 +14,6 @@ import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import io.postrider.protocol.codec.Slice;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /** Inspects and creates GraalJS objects without running script code. */
 final class JsValues {
@@ -24,26 +21,7 @@ final class JsValues {
     private static final TypedArray HEAP_UINT8_ARRAY =
             TypedArrayFactory.Uint8Array.createArrayType(TypedArray.BUFFER_TYPE_ARRAY, false, true);
 
-    private static final VarHandle PRIMITIVE_STORAGE = findStorageField("extVal", int[].class);
-    private static final VarHandle OBJECT_STORAGE = findStorageField("extRef", Object[].class);
-
     private JsValues() {}
-
-    /** Loads the arrays that hold the properties of {@code object} into the processor's cache. */
-    static int touchStorage(DynamicObject object) {
-        int[] primitives = (int[]) PRIMITIVE_STORAGE.get(object);
-        Object[] objects = (Object[]) OBJECT_STORAGE.get(object);
-        return (primitives == null ? 0 : primitives.length) + (objects == null ? 0 : objects.length);
-    }
-
-    private static VarHandle findStorageField(String name, Class<?> type) {
-        try {
-            return MethodHandles.privateLookupIn(DynamicObject.class, MethodHandles.lookup())
-                    .findVarHandle(DynamicObject.class, name, type);
-        } catch (ReflectiveOperationException exception) {
-            throw new LinkageError("Truffle must be version 25.0 and on the class path", exception);
-        }
-    }
 
     static boolean isPlainObject(JSRealm realm, Object value) {
         if (!(value instanceof JSOrdinaryObject object) || object instanceof ContextObject) {
@@ -59,8 +37,7 @@ final class JsValues {
                 && array.getPrototypeOf() == realm.getArrayBufferViewPrototype(TypedArrayFactory.Uint8Array);
     }
 
-    static JSObject createUint8Array(JSRealm realm, byte[] content) {
-        JSContext context = realm.getContext();
+    static JSObject createUint8Array(JSContext context, JSRealm realm, byte[] content) {
         JSArrayBufferObject buffer = JSArrayBuffer.createArrayBuffer(context, realm, content);
         return JSArrayBufferView.createArrayBufferView(
                 context, realm, buffer, TypedArrayFactory.Uint8Array, HEAP_UINT8_ARRAY, 0, content.length);

@@ -34,6 +34,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
     final RunContext runContext;
     final Limits limits;
     final HostFunctions hostFunctions;
+    final StringCache strings = new StringCache();
     final JsDecoder decoder;
     final JsEncoder briefcaseEncoder;
     final MessageFactory messages;
@@ -51,7 +52,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
     private ContextObject contextObject;
 
     /** The frozen handlers and params of a {@link GroupDefinition}. {@code source} keeps their code in the engine. */
-    record Binding(DefinitionSource source, HandlerTable handlers, Object params) {}
+    record Binding(DefinitionSource source, MessageDispatcher dispatcher, HandlerTable handlers, Object params) {}
 
     private record Instance(DefinitionSource source, JSObject definition, HandlerTable handlers) {}
 
@@ -63,7 +64,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
         realm = JavaScriptLanguage.getCurrentJSRealm();
         limits = pool.getLimits();
         hostFunctions = pool.getShared().hostFunctions();
-        decoder = new JsDecoder(realm, limits.maxNestingDepth());
+        decoder = new JsDecoder(realm, strings, limits.maxNestingDepth());
         briefcaseEncoder = new JsEncoder(realm, limits, JsEncoder.Mode.BRIEFCASE);
         messages = new MessageFactory(realm, decoder);
         freezer = new ValueFreezer(realm);
@@ -149,7 +150,8 @@ final class Sandbox implements LanguageRuntime.WithControllers {
             return instantiate(source, sourceMap);
         });
         Object params = freezer.freezeValue("params", decoder.decode(LiveGroup.getParams(definition)));
-        return new Binding(instance.source, instance.handlers, params);
+        return new Binding(
+                instance.source, instance.source.getDispatcher(realm.getContext()), instance.handlers, params);
     }
 
     private Instance instantiate(DefinitionSource source, SourceMap sourceMap) {

@@ -1,15 +1,10 @@
 package io.postrider.script.js;
 
 import com.oracle.truffle.api.object.Shape;
-import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
 import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSRealm;
-import com.oracle.truffle.js.runtime.JSRuntime;
-import com.oracle.truffle.js.runtime.Strings;
-import com.oracle.truffle.js.runtime.builtins.JSArray;
 import com.oracle.truffle.js.runtime.builtins.JSOrdinary;
-import com.oracle.truffle.js.runtime.objects.Undefined;
 import io.postrider.protocol.model.Limits;
 import io.postrider.script.worker.LanguageRuntime;
 import io.postrider.script.worker.RecentCache;
@@ -39,7 +34,7 @@ public final class SandboxPool implements AutoCloseable {
     private boolean closed;
 
     /** What exists once per engine. Objects of one shape and functions of one call target keep shared code monomorphic. */
-    record Shared(Engine engine, Source sandboxSource, HostFunctions hostFunctions, Shape contextShape) {}
+    record Shared(Engine engine, HostFunctions hostFunctions, Shape contextShape) {}
 
     /** Does not start the engine; the first {@link #openRuntime} does. */
     public SandboxPool(Limits limits) {
@@ -55,7 +50,6 @@ public final class SandboxPool implements AutoCloseable {
         }
         if (context == null) {
             context = createContext(state.engine);
-            restrictGlobals(context, state.sandboxSource);
         }
         context.enter();
         return new Sandbox(this, context, runContext);
@@ -97,13 +91,12 @@ public final class SandboxPool implements AutoCloseable {
             try {
                 shared = new Shared(
                         engine,
-                        ScriptResources.loadSource("sandbox.js"),
                         new HostFunctions(language),
                         language.makeEmptyShapeWithPrototypeInObject(JSOrdinary.BARE_INSTANCE));
             } finally {
                 context.leave();
             }
-            restrictGlobals(context, shared.sandboxSource);
+
             releaseContext(context);
         }
         return shared;
@@ -134,24 +127,17 @@ public final class SandboxPool implements AutoCloseable {
     }
 
     private static Context createContext(Engine engine) {
-        return Context.newBuilder("js")
+        Context context = Context.newBuilder("js")
                 .engine(engine)
                 .allowHostAccess(HOST_ACCESS)
                 .build();
-    }
-
-    private static void restrictGlobals(Context context, Source sandboxSource) {
         JSRealm realm = JavaScriptLanguage.getJSRealm(context);
         context.enter();
         try {
-            Object[] names = SyntaxChecker.GLOBAL_NAMES.stream()
-                    .map(Strings::fromJavaString)
-                    .toArray();
-            JSRuntime.call(realm.getEnv().parsePublic(sandboxSource).call(), Undefined.instance, new Object[] {
-                JSArray.createConstantObjectArray(realm.getContext(), realm, names)
-            });
+            GlobalFreezer.restrictGlobals(realm);
         } finally {
             context.leave();
         }
+        return context;
     }
 }

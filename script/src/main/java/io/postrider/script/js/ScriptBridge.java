@@ -41,7 +41,7 @@ public final class ScriptBridge {
         this.limits = limits;
         realm = JavaScriptLanguage.getJSRealm(context);
         encoder = new JsEncoder(realm, limits, JsEncoder.Mode.MESSAGE);
-        decoder = new JsDecoder(realm, Values.MAX_DEPTH);
+        decoder = new JsDecoder(realm, new StringCache(), Values.MAX_DEPTH);
         groupValues = new GroupValues(realm, encoder);
     }
 
