@@ -27,6 +27,20 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- help() prints the declarations, and the demo runs the campaign. -->
+      <resource>
+        <directory>..</directory>
+        <targetPath>io/postrider/cli</targetPath>
+        <includes>
+          <include>postrider.d.ts</include>
+          <include>examples/campaign.js</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <!-- bin/postrider turns these jars into lib/. -->
       <plugin>

@@ -5,6 +5,14 @@ import io.postrider.bench.command.DevicesCommand;
 import io.postrider.cli.cluster.ClusterCommand;
 import io.postrider.cli.cluster.InitCommand;
 import io.postrider.cli.cluster.NodeCommand;
+import io.postrider.cli.command.DrainCommand;
+import io.postrider.cli.command.LogsCommand;
+import io.postrider.cli.command.RecoverCommand;
+import io.postrider.cli.command.RunCommand;
+import io.postrider.cli.command.SendCommand;
+import io.postrider.cli.command.StatusCommand;
+import io.postrider.cli.command.TailCommand;
+import io.postrider.cli.console.ConsoleCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -30,6 +38,14 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             DevicesCommand.class,
             BenchCommand.class,
+            ConsoleCommand.class,
+            RunCommand.class,
+            SendCommand.class,
+            TailCommand.class,
+            LogsCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            RecoverCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

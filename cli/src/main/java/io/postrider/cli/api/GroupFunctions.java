@@ -1,0 +1,119 @@
+package io.postrider.cli.api;
+
+import io.postrider.cli.io.Output;
+import io.postrider.cli.runtime.Call;
+import io.postrider.cli.runtime.Namespace;
+import io.postrider.cli.runtime.Options;
+import io.postrider.cli.runtime.ScriptValues;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.DetachedGroup;
+import io.postrider.protocol.client.EncodedValue;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.model.GroupSpec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import org.graalvm.polyglot.Value;
+
+/** The script functions that manage handler groups and read their results. */
+final class GroupFunctions {
+    private GroupFunctions() {}
+
+    static void defineFunctions(Namespace globals) {
+        globals.defineFunction("defineGroup", call -> {
+            String name = call.getString(0, "name");
+            return call.getBridge().createGroupValue(name, call.getBridge().defineGroup(name, call.getValue(1)));
+        });
+        globals.defineProcedure(
+                "attachGroup",
+                call -> installGroups(call, (client, groups) -> client.attachGroup(call.getSelector(), groups)));
+        globals.defineProcedure(
+                "replaceGroup",
+                call -> installGroups(call, (client, groups) -> {
+                    if (groups.size() != 1) {
+                        throw new IllegalArgumentException("expected one group, got " + groups.size());
+                    }
+                    return client.replaceGroup(call.getSelector(), groups.getFirst());
+                }));
+        globals.defineFunction("detachGroup", GroupFunctions::detachGroup);
+        globals.defineProcedure("resumeGroup", call -> {
+            Options options = call.getOptions(2, "skip");
+            String group = call.getName(1, "group");
+            call.runOperation(
+                    options, client -> client.resumeGroup(call.getSelector(), group, options.getFlag("skip")));
+        });
+        globals.defineFunction("waitUntilHandled", GroupFunctions::waitUntilHandled);
+        globals.defineFunction("getBriefcase", call -> {
+            String mailbox = call.getName(0, "mailbox");
+            return call.runOperation(
+                    call.getOptions(2), client -> client.getBriefcase(mailbox, call.getName(1, "group")));
+        });
+        globals.defineFunction("getBriefcases", call -> {
+            String group = call.getName(1, "group");
+            Map<String, EncodedValue> briefcases =
+                    call.runOperation(call.getOptions(2), client -> client.getBriefcases(call.getSelector(), group));
+            return call.getRuntime().getValues().convertBriefcases(briefcases);
+        });
+        globals.defineFunction("listDeadLetters", call -> {
+            Selector selector = call.getSelector();
+            return call.runOperation(call.getOptions(1), client -> client.listDeadLetters(selector)).stream()
+                    .map(Views::describeDeadLetter)
+                    .toList();
+        });
+        globals.defineFunction(
+                "deleteDeadLetters",
+                call -> call.runOperation(call.getOptions(1), client -> client.deleteDeadLetters(call.getSelector())));
+    }
+
+    private static void installGroups(Call call, BiFunction<ClusterClient, List<GroupSpec>, Future<Void>> operation) {
+        Options options = call.getOptions(2, "params", "onError", "callTimeoutMs");
+        Value groupOptions = call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs");
+        List<GroupSpec> groups = call.getBridge().readGroups(call.getValue(1), groupOptions);
+        // Here timeoutMs limits handler runs, and the call may have to wait for one.
+        CallOptions callOptions = options.getCallOptions();
+        int defaultTimeoutMs = (int) Math.max(CallOptions.DEFAULT.timeoutMs(), callOptions.timeoutMs());
+        int callTimeoutMs = options.getNonNegativeInt("callTimeoutMs", defaultTimeoutMs);
+        call.runOperation(callOptions.withTimeoutMs(callTimeoutMs), client -> operation.apply(client, groups));
+    }
+
+    private static Value detachGroup(Call call) {
+        Options options = call.getOptions(2, "force");
+        String group = call.getName(1, "group");
+        Map<String, DetachedGroup> results = call.runOperation(
+                options, client -> client.detachGroup(call.getSelector(), group, options.getFlag("force")));
+        Map<String, Long> unhandledCounts = new LinkedHashMap<>();
+        results.forEach((mailbox, result) -> {
+            if (result.unhandledCount() > 0) {
+                unhandledCounts.put(mailbox, result.unhandledCount());
+            }
+        });
+        long unhandledCount =
+                unhandledCounts.values().stream().mapToLong(Long::longValue).sum();
+        if (unhandledCount > 0) {
+            String warning = "detachGroup: group '" + group + "' left " + unhandledCount + " messages unhandled";
+            call.getRuntime().getOutput().err().println(Output.escapeControlCharacters(warning));
+        }
+        ScriptValues values = call.getRuntime().getValues();
+        Value briefcases = values.convertBriefcases(results);
+        values.defineHiddenMember(briefcases, "unhandledCount", unhandledCount);
+        values.defineHiddenMember(briefcases, "unhandledCounts", unhandledCounts);
+        return briefcases;
+    }
+
+    private static Object waitUntilHandled(Call call) {
+        Options options = call.getOptions(1, "transitive", "onSuspended");
+        String onSuspended = Objects.requireNonNullElse(options.findString("onSuspended"), "throw");
+        if (!List.of("throw", "report").contains(onSuspended)) {
+            throw new IllegalArgumentException("onSuspended must be 'throw' or 'report', got '" + onSuspended + "'");
+        }
+        WaitOptions waitOptions = new WaitOptions(options.getFlag("transitive"), onSuspended.equals("report"));
+        return call.runOperation(options, client -> client.waitUntilHandled(call.getSelector(), waitOptions)).stream()
+                .map(Views::describeSuspendedGroup)
+                .toList();
+    }
+}

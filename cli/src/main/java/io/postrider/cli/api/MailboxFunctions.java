@@ -1,0 +1,153 @@
+package io.postrider.cli.api;
+
+import io.postrider.cli.runtime.Arguments;
+import io.postrider.cli.runtime.Call;
+import io.postrider.cli.runtime.Namespace;
+import io.postrider.cli.runtime.Options;
+import io.postrider.cli.runtime.ScriptValues;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.client.MailboxMove;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.script.js.ScriptBridge;
+import java.util.List;
+import org.graalvm.polyglot.Value;
+
+/** The script functions that create, describe, move and delete mailboxes. */
+final class MailboxFunctions {
+    private static final List<String> MAILBOX_KEYS =
+            List.of("name", "site", "machine", "node", "groups", "params", "onError", "controller");
+    private static final List<String> MOVE_KEYS = List.of("name", "site", "machine", "node");
+
+    private MailboxFunctions() {}
+
+    static void defineFunctions(Namespace globals) {
+        globals.defineFunction(
+                "listNodes",
+                call -> call.runOperation(call.getOptions(0), ClusterClient::listNodes).stream()
+                        .map(Views::describeNode)
+                        .toList());
+        globals.defineProcedure("createMailbox", MailboxFunctions::createMailbox);
+        globals.defineProcedure("createMailboxes", MailboxFunctions::createMailboxes);
+        globals.defineProcedure("deleteMailbox", call -> {
+            Options options = call.getOptions(1, "force");
+            call.runOperation(options, client -> client.deleteMailbox(call.getSelector(), options.getFlag("force")));
+        });
+        globals.defineFunction("listMailboxes", call -> {
+            Selector selector = call.getArguments().isEmpty() ? Selector.of("*") : call.getSelector();
+            return call.runOperation(call.getOptions(1), client -> client.listMailboxes(selector)).stream()
+                    .map(Views::describeMailbox)
+                    .toList();
+        });
+        globals.defineFunction(
+                "describeMailbox",
+                call -> call.runOperation(call.getOptions(1), client -> client.describeMailbox(call.getName(0, "name")))
+                        .map(Views::describeMailbox)
+                        .orElse(null));
+        globals.defineFunction("moveMailbox", MailboxFunctions::moveMailbox);
+        globals.defineFunction("moveMailboxes", MailboxFunctions::moveMailboxes);
+        globals.defineFunction("planMoves", call -> {
+            Options options = call.getOptions(1, "maxMoves");
+            int maxMoves = options.getNonNegativeInt("maxMoves", Integer.MAX_VALUE);
+            return call.runOperation(options, client -> client.planMoves(call.getSelector(), maxMoves)).stream()
+                    .map(Views::describeMove)
+                    .toList();
+        });
+        globals.defineProcedure("setController", MailboxFunctions::setController);
+    }
+
+    private static void createMailbox(Call call) {
+        Options options = readCreateOptions(call);
+        MailboxSpec mailbox = readMailbox(call.getRuntime().getValues(), call.getString(0, "name"), options);
+        call.runOperation(options, client -> client.createMailbox(mailbox));
+    }
+
+    private static void createMailboxes(Call call) {
+        Options options = readCreateOptions(call);
+        MailboxSpec defaults = readMailbox(call.getRuntime().getValues(), "", options);
+        List<MailboxSpec> mailboxes = Arguments.readList(call.getValue(0), "mailboxes", item -> {
+            if (item.isString()) {
+                return new MailboxSpec(item.asString(), defaults.target(), defaults.groups(), defaults.controller());
+            }
+            Options members = new Options(item, "an item of mailboxes", MAILBOX_KEYS);
+            MailboxSpec mailbox = readMailbox(call.getRuntime().getValues(), members.getString("name"), members);
+            return new MailboxSpec(
+                    mailbox.name(),
+                    mailbox.target().equals(Target.ANY) ? defaults.target() : mailbox.target(),
+                    members.findValue("groups") == null ? defaults.groups() : mailbox.groups(),
+                    mailbox.controller() == null ? defaults.controller() : mailbox.controller());
+        });
+        call.runOperation(options, client -> client.createMailboxes(mailboxes));
+    }
+
+    private static Options readCreateOptions(Call call) {
+        return call.getOptions(1, MAILBOX_KEYS.stream().skip(1).toArray(String[]::new));
+    }
+
+    private static MailboxSpec readMailbox(ScriptValues values, String name, Options options) {
+        ScriptBridge bridge = values.getBridge();
+        Value groups = options.findValue("groups");
+        Value controller = options.findValue("controller");
+        if (groups == null && (options.findValue("params") != null || options.findValue("onError") != null)) {
+            throw new IllegalArgumentException("the options 'params' and 'onError' need 'groups' in the same object");
+        }
+        return new MailboxSpec(
+                name,
+                options.getTarget(),
+                groups == null
+                        ? List.of()
+                        : bridge.readGroups(groups, values.selectMembers(options, "params", "onError")),
+                controller == null ? null : bridge.defineController(controller));
+    }
+
+    private static Object moveMailbox(Call call) {
+        Options members = call.getOptions(1, "site", "machine", "node");
+        Target target = readMoveTarget(members);
+        Options options = call.getValue(2).isNull() ? members : call.getOptions(2);
+        List<Object> locations = Views.describeLocations(
+                call.runOperation(options, client -> client.moveMailbox(call.getSelector(), target)));
+        return call.hasBulkSelector() ? locations : locations.getFirst();
+    }
+
+    private static Object moveMailboxes(Call call) {
+        List<MailboxMove> moves = Arguments.readList(call.getValue(0), "moves", item -> {
+            Options members = new Options(item, "an item of moves", MOVE_KEYS);
+            return new MailboxMove(members.getString("name"), readMoveTarget(members));
+        });
+        return Views.describeLocations(call.runOperation(call.getOptions(1), client -> client.moveMailboxes(moves)));
+    }
+
+    private static Target readMoveTarget(Options members) {
+        Target target = members.getTarget();
+        if (target.equals(Target.ANY)) {
+            throw new IllegalArgumentException("target must have a site, a machine or a node");
+        }
+        return target;
+    }
+
+    private static void setController(Call call) {
+        Value definition = call.getValue(1);
+        if (call.getArguments().size() < 2) {
+            throw new IllegalArgumentException("definition is missing; pass null to remove the controller");
+        }
+        ControllerScope scope = readScope(call.getValue(0));
+        String source = definition.isNull() ? null : call.getBridge().defineController(definition);
+        call.runOperation(call.getOptions(2), client -> client.setController(scope, source));
+    }
+
+    private static ControllerScope readScope(Value scope) {
+        Options members = new Options(scope, "scope", List.of("site", "mailbox"));
+        // An undefined site or mailbox must not widen the scope to the cluster.
+        boolean hasSite = scope.hasMember("site");
+        boolean hasMailbox = scope.hasMember("mailbox");
+        if (scope.isNull() || (hasSite && hasMailbox)) {
+            throw new IllegalArgumentException("scope must be {}, {site} or {mailbox}");
+        }
+        if (hasSite) {
+            return ControllerScope.ofSite(members.getString("site"));
+        }
+        return hasMailbox ? ControllerScope.ofMailbox(members.getString("mailbox")) : ControllerScope.CLUSTER;
+    }
+}

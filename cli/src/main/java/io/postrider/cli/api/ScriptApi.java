@@ -1,0 +1,47 @@
+package io.postrider.cli.api;
+
+import io.postrider.cli.io.ClusterConnection;
+import io.postrider.cli.runtime.ControlRuntime;
+import io.postrider.cli.runtime.Namespace;
+import java.io.IOException;
+import java.util.List;
+import org.graalvm.polyglot.PolyglotException;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+
+/** Runs control scripts with the globals that {@code postrider.d.ts} declares. */
+public final class ScriptApi {
+    /** What to do with a runtime. */
+    public interface Program {
+        void run(ControlRuntime runtime) throws IOException, InterruptedException;
+    }
+
+    private ScriptApi() {}
+
+    /** Runs {@code program}, then closes the connection, which flushes the senders. Returns the exit code. */
+    public static int runProgram(ClusterConnection connection, List<String> arguments, Program program)
+            throws IOException, InterruptedException {
+        connection.startConnecting();
+        try (connection;
+                ControlRuntime runtime = new ControlRuntime(connection, connection.getOutput())) {
+            Namespace globals = runtime.getGlobals();
+            SenderFunctions.defineFunctions(globals);
+            SubscriptionFunctions.defineFunctions(globals);
+            MailboxFunctions.defineFunctions(globals);
+            GroupFunctions.defineFunctions(globals);
+            UtilityFunctions.defineFunctions(globals);
+            globals.getObject().putMember("args", runtime.getValues().convertTree(arguments));
+            try {
+                program.run(runtime);
+                return ExitCode.OK;
+            } catch (PolyglotException exception) {
+                if (exception.isHostException()
+                        && exception.asHostException() instanceof ParameterException usageError) {
+                    throw usageError;
+                }
+                runtime.getOutput().err().println("Uncaught " + runtime.describeUncaught(exception));
+                return ExitCode.SOFTWARE;
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.postrider.cli.api;
+
+import io.postrider.cli.runtime.Call;
+import io.postrider.cli.runtime.ControlRuntime;
+import io.postrider.cli.runtime.Namespace;
+import io.postrider.cli.runtime.Options;
+import io.postrider.client.Sender;
+import io.postrider.client.SenderOptions;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.EncodedValue;
+import io.postrider.protocol.codec.Slice;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.graalvm.polyglot.Value;
+
+/** {@code sendMessage}, {@code openSender} and the methods of a sender. */
+final class SenderFunctions {
+    private SenderFunctions() {}
+
+    static void defineFunctions(Namespace globals) {
+        globals.defineProcedure("sendMessage", call -> {
+            CallOptions options = call.getOptions(2).getCallOptions();
+            call.awaitResult(
+                    call.getRuntime().getClient().sendMessage(call.getName(0, "mailbox"), readBody(call), options));
+        });
+        globals.defineFunction("openSender", SenderFunctions::openSender);
+    }
+
+    private static Value openSender(Call call) {
+        Options options = call.getOptions(1, "site");
+        SenderOptions senderOptions = new SenderOptions(
+                call.getValue(0).isNull() ? null : call.getString(0, "name"),
+                Objects.requireNonNullElse(options.findString("site"), ""),
+                options.getCallOptions().timeoutMs());
+        return createObject(
+                call.getRuntime(),
+                call.awaitResult(call.getRuntime().getClient().openSender(senderOptions)));
+    }
+
+    private static Value createObject(ControlRuntime runtime, Sender sender) {
+        Namespace methods = new Namespace(runtime);
+        methods.defineProcedure("send", call -> sender.send(call.getName(0, "mailbox"), readBody(call)));
+        methods.defineFunction("trySend", call -> sender.trySend(call.getName(0, "mailbox"), readBody(call)));
+        methods.defineFunction(
+                "getLastSequence", call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
+        methods.defineProcedure("flush", call -> awaitFlush(call, sender::flush, sender::flush));
+        methods.defineProcedure("close", call -> awaitFlush(call, sender::close, sender::close));
+        return methods.getObject();
+    }
+
+    private static void awaitFlush(
+            Call call, Supplier<Future<Void>> withSenderTimeout, Function<CallOptions, Future<Void>> withCallTimeout) {
+        Options options = call.getOptions(0);
+        call.awaitResult(
+                options.findValue("timeoutMs") == null
+                        ? withSenderTimeout.get()
+                        : withCallTimeout.apply(options.getCallOptions()));
+    }
+
+    private static EncodedValue readBody(Call call) {
+        if (call.getArguments().size() < 2) {
+            throw new IllegalArgumentException("body is missing");
+        }
+        return new EncodedValue(Slice.of(call.getBridge().encode(call.getValue(1))));
+    }
+}

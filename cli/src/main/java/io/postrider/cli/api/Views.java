@@ -1,0 +1,145 @@
+package io.postrider.cli.api;
+
+import static io.postrider.cli.runtime.Trees.createObject;
+
+import io.postrider.protocol.client.MailboxDeadLetter;
+import io.postrider.protocol.client.MailboxInfo;
+import io.postrider.protocol.client.MailboxMove;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.SuspendedGroup;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.model.HandlerError;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.SiteTraffic;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The client's results in the shapes that {@code postrider.d.ts} declares. */
+public final class Views {
+    private Views() {}
+
+    public static Map<String, @Nullable Object> describeNode(NodeStatus node) {
+        NodeInfo info = node.info();
+        return createObject(
+                "id",
+                info.getName(),
+                "machine",
+                info.machine(),
+                "site",
+                info.site(),
+                "region",
+                info.region(),
+                "state",
+                node.state());
+    }
+
+    public static Object describeMessage(Message message) {
+        return createObject(
+                "body", message.body(),
+                "sender", message.sender(),
+                "sequence", message.sequence(),
+                "offset", message.offset(),
+                "acceptedAtMs", message.acceptedAtMs());
+    }
+
+    static Object describeMailbox(MailboxInfo info) {
+        MailboxDescription mailbox = info.description();
+        Map<String, @Nullable Object> view = describeLocation(mailbox.name(), mailbox.node(), mailbox.location());
+        view.put("backlog", mailbox.backlog());
+        view.put("backlogBytes", mailbox.backlogBytes());
+        view.put("groups", mailbox.groups().stream().map(Views::describeGroup).toList());
+        view.put(
+                "subscriptions",
+                mailbox.subscriptions().stream()
+                        .map(Views::describeSubscription)
+                        .toList());
+        view.put("outbox", mailbox.outboxCount());
+        view.put("deadLetterCount", mailbox.deadLetterCount());
+        view.put("channelCount", mailbox.channelCount());
+        view.put("movePhase", mailbox.movePhase());
+        view.put("deleting", mailbox.deleting());
+        view.put(
+                "replicas", info.replicas().stream().map(Views::describeReplica).toList());
+        view.put(
+                "traffic",
+                mailbox.traffic().stream().map(Views::describeTraffic).toList());
+        return view;
+    }
+
+    static List<Object> describeLocations(Map<String, OperationResult.Located> locations) {
+        List<Object> views = new ArrayList<>();
+        locations.forEach((name, located) -> views.add(describeLocation(name, located.node(), located.location())));
+        return views;
+    }
+
+    static Object describeMove(MailboxMove move) {
+        return createObject("name", move.name(), "site", move.target().site());
+    }
+
+    static Object describeSuspendedGroup(SuspendedGroup suspended) {
+        return createObject(
+                "mailbox", suspended.mailbox(),
+                "group", suspended.group().name(),
+                "backlog", suspended.group().backlog(),
+                "error", describeError(suspended.group().error()));
+    }
+
+    static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
+        Message message = deadLetter.message();
+        return createObject(
+                "mailbox", deadLetter.mailbox(),
+                "group", deadLetter.group(),
+                "subject", deadLetter.subject(),
+                "message", message == null ? null : describeMessage(message),
+                "error", describeError(deadLetter.error()));
+    }
+
+    private static Map<String, @Nullable Object> describeLocation(
+            String name, NodeInfo node, MailboxLocation location) {
+        return createObject(
+                "name", name,
+                "node", node.getName(),
+                "machine", node.machine(),
+                "site", node.site(),
+                "epoch", location.epoch());
+    }
+
+    private static Object describeReplica(NodeInfo node) {
+        return createObject("node", node.getName(), "machine", node.machine(), "site", node.site());
+    }
+
+    private static Object describeGroup(MailboxDescription.Group group) {
+        return createObject(
+                "name", group.name(),
+                "state", group.state(),
+                "backlog", group.backlog(),
+                "codeHash", group.codeHash(),
+                "briefcaseBytes", group.briefcaseBytes(),
+                "error", describeError(group.error()));
+    }
+
+    private static Object describeSubscription(MailboxDescription.Subscription subscription) {
+        return createObject(
+                "name",
+                subscription.name(),
+                "nextOffset",
+                subscription.nextOffset(),
+                "backlog",
+                subscription.backlog());
+    }
+
+    private static Object describeTraffic(SiteTraffic traffic) {
+        return createObject("site", traffic.site(), "messageCount", traffic.messageCount());
+    }
+
+    private static @Nullable Object describeError(@Nullable HandlerError error) {
+        return error == null
+                ? null
+                : createObject("offset", error.offset(), "message", error.message(), "stack", error.stack());
+    }
+}

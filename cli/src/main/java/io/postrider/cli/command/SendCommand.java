@@ -1,0 +1,100 @@
+package io.postrider.cli.command;
+
+import io.postrider.cli.io.ClusterConnection;
+import io.postrider.cli.io.Output;
+import io.postrider.cli.io.ProgressBar;
+import io.postrider.cli.io.Utf8LineReader;
+import io.postrider.client.Channel;
+import io.postrider.client.Sender;
+import io.postrider.client.SenderOptions;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.value.JsonValues;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code postrider send}. */
+@Command(name = "send", description = "Send JSON Lines from standard input, and exit once all are acknowledged.")
+public final class SendCommand implements Callable<Integer> {
+    /** JSON needs at most six bytes for each encoded byte, apart from white space. */
+    private static final long MAX_LINE_EXPANSION = 6;
+
+    @Mixin
+    private final ClusterConnection connection = new ClusterConnection();
+
+    @Parameters(paramLabel = "MAILBOX", description = "The mailbox name.")
+    private String mailbox = "";
+
+    @Option(
+            names = "--sender",
+            paramLabel = "NAME",
+            description = "Fence the earlier sender of this name and continue its numbering.")
+    private @Nullable String senderName;
+
+    @Option(names = "--site", paramLabel = "SITE", description = "The site to which planMoves attributes the messages.")
+    private String site = "";
+
+    private volatile long acknowledgedSequence;
+
+    @Override
+    public Integer call() throws IOException {
+        try (connection) {
+            ProgressBar progressBar = new ProgressBar(connection.getOutput(), "send");
+            Sender sender = progressBar.awaitResult(connection
+                    .getClient()
+                    .openSender(SenderOptions.DEFAULT.withName(senderName).withSite(site)));
+            // Opening the channel first fences the earlier instance, so the last sequence is final.
+            progressBar.awaitResult(sender.openChannels(List.of(mailbox)));
+            long initialSequence = progressBar.awaitResult(sender.getLastSequence(mailbox));
+            acknowledgedSequence = initialSequence;
+            Channel channel = sender.getChannel(mailbox);
+            channel.setListener(sequence -> acknowledgedSequence = sequence);
+            String failure;
+            try {
+                failure = sendLines(channel);
+                progressBar.awaitResult(sender.close());
+            } catch (PostriderException exception) {
+                // Closing settles the buffered messages, so that the reported count is final.
+                boolean isSettled = sender.close()
+                        .handle((_, closeFailure) -> closeFailure == null)
+                        .join();
+                boolean isInDoubt = !isSettled || exception.getOutcome() == PostriderException.Outcome.UNKNOWN;
+                failure = exception.getMessage()
+                        + (isInDoubt ? "; unacknowledged messages may also have been saved" : "");
+            }
+            if (failure != null) {
+                throw new IllegalStateException(Output.escapeControlCharacters(failure) + "; "
+                        + (acknowledgedSequence - initialSequence) + " messages were sent and acknowledged");
+            }
+            return ExitCode.OK;
+        }
+    }
+
+    /** Returns null at the end of the input, or the description of the first bad line. */
+    private @Nullable String sendLines(Channel channel) throws IOException {
+        Utf8LineReader reader = new Utf8LineReader(
+                System.in,
+                MAX_LINE_EXPANSION * connection.getClient().getLimits().maxMessageBytes());
+        try {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                if (!line.isBlank()) {
+                    byte[] body = JsonValues.parseJson(line);
+                    channel.send(body, 0, body.length);
+                }
+            }
+            return null;
+        } catch (IllegalArgumentException | PostriderException exception) {
+            if (exception instanceof PostriderException refusal && refusal.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw refusal;
+            }
+            return "line " + reader.getLineNumber() + ": " + exception.getMessage();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.postrider.cli.console;
+
+import io.postrider.cli.io.Output;
+import io.postrider.cli.runtime.ControlRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.graalvm.polyglot.PolyglotException;
+import org.graalvm.polyglot.Source;
+import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the console's inputs and prints their results. */
+final class Evaluator {
+    private static final Pattern AWAIT = Pattern.compile("\\bawait\\b");
+    private static final Pattern DECLARATION = Pattern.compile("(?:const|let|var)\\s+([^=]+)=(.*)", Pattern.DOTALL);
+    private static final String INTERRUPTED_MESSAGE = "Interrupted. A cancelled call may have taken effect.";
+
+    /**
+     * One way to read an input.
+     *
+     * @param bindingPattern the variables to declare from the awaited result, if any
+     */
+    private record Interpretation(
+            String code, boolean isAsync, @Nullable String bindingPattern) {}
+
+    private final ControlRuntime runtime;
+    private final Output output;
+
+    Evaluator(ControlRuntime runtime) {
+        this.runtime = runtime;
+        this.output = runtime.getOutput();
+    }
+
+    /** Returns whether further lines could make {@code input} valid. */
+    boolean isIncomplete(String input) {
+        boolean isIncomplete = false;
+        for (Interpretation interpretation : listInterpretations(input)) {
+            PolyglotException error = findSyntaxError(interpretation.code());
+            if (error == null) {
+                return false;
+            }
+            isIncomplete |= error.isIncompleteSource() && !interpretation.isAsync();
+        }
+        PolyglotException error = findSyntaxError(AWAIT.matcher(input).replaceAll(""));
+        return error != null
+                && (error.isIncompleteSource()
+                        || (isIncomplete && input.stripLeading().startsWith("{")));
+    }
+
+    /** Returns false if {@code input} asks to leave the console. */
+    boolean evaluateInput(String input) {
+        if (input.strip().equals(".exit")) {
+            return false;
+        }
+        try {
+            Value result = evaluateCode(input.strip().equals(".help") ? "help()" : input);
+            if (!result.equals(runtime.getValues().getUndefined())) {
+                runtime.getGlobals().getObject().putMember("_", result);
+                output.out().println(runtime.formatValues("formatResult", result));
+            }
+        } catch (PolyglotException exception) {
+            output.err()
+                    .println(
+                            exception.isInterrupted()
+                                    ? INTERRUPTED_MESSAGE
+                                    : "Uncaught " + runtime.describeUncaught(exception));
+        } catch (InterruptedException exception) {
+            output.err().println(INTERRUPTED_MESSAGE);
+        } catch (IllegalStateException exception) {
+            output.err().println(exception.getMessage());
+        }
+        return true;
+    }
+
+    private Value evaluateCode(String input) throws InterruptedException {
+        Interpretation interpretation = listInterpretations(input).stream()
+                .filter(candidate -> findSyntaxError(candidate.code()) == null)
+                .findFirst()
+                .orElse(new Interpretation(input, false, null));
+        Value result = runtime.getContext().eval(createSource(interpretation.code()));
+        if (!interpretation.isAsync()) {
+            runtime.runTimers();
+            return result;
+        }
+        Value awaited = runtime.awaitPromise(result);
+        if (interpretation.bindingPattern() == null) {
+            return awaited;
+        }
+        runtime.getGlobals().getObject().putMember("_", awaited);
+        return runtime.getContext().eval(createSource("var " + interpretation.bindingPattern() + " = globalThis._"));
+    }
+
+    /** An object literal is preferred to a block, and {@code await} needs an enclosing function. */
+    private static List<Interpretation> listInterpretations(String input) {
+        String expression = input.strip().replaceFirst(";$", "");
+        List<Interpretation> interpretations = new ArrayList<>();
+        if (expression.startsWith("{")) {
+            interpretations.add(new Interpretation("0, " + expression, false, null));
+        }
+        if (!expression.startsWith("await ")) {
+            interpretations.add(new Interpretation(input, false, null));
+        }
+        if (AWAIT.matcher(input).find()) {
+            Matcher declaration = DECLARATION.matcher(expression);
+            if (declaration.matches()) {
+                interpretations.add(new Interpretation(
+                        "(async () => (" + declaration.group(2) + "\n))()", true, declaration.group(1)));
+            }
+            interpretations.add(new Interpretation("(async () => (" + expression + "\n))()", true, null));
+            interpretations.add(new Interpretation("(async () => {" + input + "\n})()", true, null));
+        }
+        return interpretations;
+    }
+
+    private @Nullable PolyglotException findSyntaxError(String code) {
+        try {
+            runtime.getContext().parse(createSource(code));
+            return null;
+        } catch (PolyglotException exception) {
+            return exception;
+        }
+    }
+
+    private static Source createSource(String code) {
+        return Source.newBuilder("js", code, "console").cached(false).buildLiteral();
+    }
+}

@@ -1,0 +1,56 @@
+package io.postrider.cli.io;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** Reads and writes users' UTF-8 files. Each failure is an {@link UncheckedIOException} that names the path. */
+public final class TextFiles {
+    private TextFiles() {}
+
+    /** Returns the text without a byte order mark and with LF for each CRLF. */
+    public static String readText(Path path) {
+        try {
+            return removeByteOrderMark(Files.readString(path)).replace("\r\n", "\n");
+        } catch (CharacterCodingException exception) {
+            throw new UncheckedIOException(path + " is not valid UTF-8; save it with that encoding", exception);
+        } catch (NoSuchFileException exception) {
+            throw new UncheckedIOException(path + " does not exist", exception);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read " + path + ": " + exception, exception);
+        }
+    }
+
+    /** Writes the text, after creating the parent directories. */
+    public static void writeText(Path path, String text) {
+        try {
+            Path parent = path.getParent();
+            if (parent != null) {
+                Files.createDirectories(parent);
+            }
+            Files.writeString(path, text);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path + ": " + exception, exception);
+        }
+    }
+
+    /** Reads a resource whose name is relative to the package {@code io.postrider.cli}. */
+    public static String readResource(String name) {
+        try (InputStream input =
+                Objects.requireNonNull(TextFiles.class.getResourceAsStream("/io/postrider/cli/" + name), name)) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8).replace("\r\n", "\n");
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the resource " + name, exception);
+        }
+    }
+
+    static String removeByteOrderMark(String text) {
+        return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    }
+}

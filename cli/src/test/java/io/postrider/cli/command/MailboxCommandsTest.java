@@ -1,0 +1,145 @@
+package io.postrider.cli.command;
+
+import static io.postrider.cli.support.Commands.runCommand;
+import static io.postrider.cli.support.Commands.runWithInput;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.postrider.cli.support.Commands;
+import io.postrider.cli.support.SharedCluster;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.model.Limits;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MailboxCommandsTest {
+    @RegisterExtension
+    final SharedCluster cluster = new SharedCluster();
+
+    @BeforeEach
+    void createMailbox() {
+        cluster.getClient().createMailbox("inbox").join();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"site\":\"Zürich\"}\n2\n",
+                "\uFEFF{\"site\":\"Zürich\"}\r\n\r\n \t\r\n2",
+                "\r{\"site\":\"Zürich\"}\r2\r"
+            })
+    void sendIgnoresLineEndingsBlankLinesAndByteOrderMark(String input) {
+        runWithInput(
+                        input,
+                        "send",
+                        "inbox",
+                        "--cluster",
+                        cluster.getLocalCluster().getDeviceFile().toString())
+                .requireSuccess();
+
+        assertThat(readBodies()).containsExactly(Map.of("site", "Zürich"), 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{celsius: 3}", "3 4", "\"é\""})
+    void sendStopsAtBadLineAndReportsSentCount(String badLine) {
+        byte[] input = ("1\r\n\r\n2\r\n" + badLine + "\r\n5\r\n").getBytes(StandardCharsets.ISO_8859_1);
+
+        assertThat(runWithInput(input, "send", "inbox", cluster.getOption()).requireFailure())
+                .contains("line 4", "2 messages");
+        assertThat(readBodies()).containsExactly(1, 2);
+    }
+
+    @Test
+    void sendReportsLimitsByLineNumber() {
+        String tooLarge = "\"" + "x".repeat(Limits.DEFAULT.maxMessageBytes()) + "\"";
+        String tooDeep = "[".repeat(65) + "]".repeat(65);
+
+        assertThat(runWithInput("1\n" + tooLarge, "send", "inbox", cluster.getOption())
+                        .requireFailure())
+                .contains("line 2", "maxMessageBytes");
+        assertThat(runWithInput("2\n" + tooDeep, "send", "inbox", cluster.getOption())
+                        .requireFailure())
+                .contains("line 2", "maxNestingDepth");
+        assertThat(readBodies()).containsExactly(1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"send", "tail", "logs"})
+    void unknownMailboxIsReportedByName(String command) {
+        assertThat(runWithInput("", command, "missing", cluster.getOption()).requireFailure())
+                .contains("missing");
+    }
+
+    @Test
+    void tailPrintsNewMessagesWithoutConsumingAny() throws Exception {
+        runWithInput("1", "send", "inbox", "--sender", "probe", cluster.getOption())
+                .requireSuccess();
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        CompletableFuture<Integer> tail = CompletableFuture.supplyAsync(
+                () -> runCommand(out, err, "tail", "inbox", "--count", "1", cluster.getOption()),
+                Thread.ofPlatform()::start);
+        Commands.waitForText(err::toString, "Waiting for messages");
+        runWithInput("\"é\"", "send", "inbox", "--sender", "probe", cluster.getOption())
+                .requireSuccess();
+
+        assertThat(tail.join()).isZero();
+        assertThat(out.toString())
+                .startsWith("{\"body\":\"é\",\"sender\":\"probe\",\"sequence\":2,")
+                .hasLineCount(1);
+        assertThat(readBodies()).containsExactly(1, "é");
+    }
+
+    @Test
+    void logsAndStatusShowHandlerTextWithoutControlCharacters() throws IOException {
+        cluster.runScript("""
+                attachGroup('inbox', defineGroup('noisy', {
+                  onAttach: (ctx) => ctx.log('two\\nlines \\x1b[2J'),
+                  onMessage() { throw new Error('red \\x1b[31m'); },
+                }));
+                sendMessage('inbox', 1);
+                waitUntilHandled('inbox', { onSuspended: 'report' });
+                """).requireSuccess();
+
+        assertThat(runCommand("logs", "inbox", "--no-follow", cluster.getOption())
+                        .requireSuccess())
+                .endsWith("Z [noisy] two\\nlines \\x1b[2J\n");
+        assertThat(runCommand("status", cluster.getOption()).out()).contains("unhealthy", "noisy", "red \\x1b[31m");
+        JsonNode status = new ObjectMapper()
+                .readTree(runCommand("status", "--json", cluster.getOption()).out());
+        assertThat(status.get("healthy").booleanValue()).isFalse();
+        assertThat(status.get("nodes"))
+                .hasSize(3)
+                .allSatisfy(node -> assertThat(node.fieldNames())
+                        .toIterable()
+                        .contains(
+                                "id",
+                                "machine",
+                                "site",
+                                "region",
+                                "state",
+                                "pid",
+                                "dataDir",
+                                "httpUrl",
+                                "mailboxCount"));
+    }
+
+    private List<Object> readBodies() {
+        Subscription subscription =
+                cluster.getClient().openSubscription("inbox", "test").join();
+        return subscription.poll(60_000).join().stream()
+                .map(message -> message.body().decode())
+                .toList();
+    }
+}

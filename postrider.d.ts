@@ -1,0 +1,449 @@
+// The globals of `postrider run` and `postrider console`. The console's help() prints the declarations of this file.
+
+// #region Mailboxes
+
+/**
+ * Creates a mailbox.
+ * If the name exists, the call changes nothing and does not move the mailbox.
+ * @example createMailbox('rig/17', { site: 'site-0', groups: [{ group: limits, params: { maxCelsius: 85 } }] })
+ */
+declare function createMailbox(name: string, options?: MailboxOptions & CallOptions): void;
+
+/**
+ * Creates mailboxes in parallel.
+ * Mailbox options in `options` are the defaults of each item.
+ * @example createMailboxes([{ name: 'rig/0', site: 'site-0' }, { name: 'rig/1', site: 'site-1' }])
+ */
+declare function createMailboxes(
+  mailboxes: Iterable<string | ({ name: string } & MailboxOptions)>,
+  options?: MailboxOptions & CallOptions,
+): void;
+
+/**
+ * Deletes mailboxes.
+ * Waits until accepted messages are handled and the outbox is empty, unless `force` is set.
+ */
+declare function deleteMailbox(selector: Selector, options?: { force?: boolean } & CallOptions): void;
+
+/**
+ * Describes the matching mailboxes, by default all.
+ * Returns an empty array if nothing matches.
+ */
+declare function listMailboxes(selector?: Selector, options?: CallOptions): MailboxDescription[];
+
+/** Describes a mailbox, or returns null for an unknown name. */
+declare function describeMailbox(name: string, options?: CallOptions): MailboxDescription | null;
+
+// #endregion
+// #region Handler groups
+
+/**
+ * Checks handler code and gives it a name.
+ * Functions are shipped as source, so a free variable is refused. Other members are frozen constants and helpers,
+ * reached through `this`. The definition may also be the source text of an object.
+ * @example defineGroup('counter', { createBriefcase: () => ({ count: 0 }), onMessage(message, ctx) { ctx.briefcase.count++; } })
+ */
+declare function defineGroup(name: string, definition: (GroupDefinition & ThisType<any>) | string): Group;
+
+/**
+ * Attaches groups, which start after the last accepted message.
+ * The first group of a mailbox also gets the retained messages. Attaching the same group again changes nothing;
+ * different code or params under an attached name throw GROUP_CONFLICT.
+ * @example attachGroup('rig/*', limits, { params: { maxCelsius: 85 } })
+ */
+declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions): void;
+
+/**
+ * Replaces a group's code without missing a message.
+ * The briefcase, the timers and omitted options are kept. A suspended group retries with the new code.
+ */
+declare function replaceGroup(selector: Selector, group: Group, options?: AttachOptions): void;
+
+/**
+ * Detaches a group and returns its final briefcases by mailbox name.
+ * The group first handles all that was accepted before. With `force` it stops at once, and the non-enumerable
+ * `unhandledCount` and `unhandledCounts` (by mailbox name) say how many messages it left.
+ */
+declare function detachGroup(
+  selector: Selector,
+  group: string | Group,
+  options?: { force?: boolean } & CallOptions,
+): Record<string, any>;
+
+/**
+ * Makes a suspended group retry.
+ * With `skip`, the failing message becomes a dead letter instead.
+ */
+declare function resumeGroup(selector: Selector, group: string | Group, options?: { skip?: boolean } & CallOptions): void;
+
+/**
+ * Sets or, with null, removes the controller of a scope.
+ * The scope is `{}` for the cluster, `{site}` or `{mailbox}`.
+ * @example setController({ site: 'site-2' }, { allowArrival: () => 'closed for maintenance' })
+ */
+declare function setController(
+  scope: { site?: string; mailbox?: string },
+  definition: (ControllerDefinition & ThisType<any>) | string | null,
+  options?: CallOptions,
+): void;
+
+// #endregion
+// #region Messages
+
+/**
+ * Sends one message and returns once it is acknowledged.
+ * @example sendMessage('rig/17', { celsius: 91.5 })
+ */
+declare function sendMessage(mailbox: string, body: unknown, options?: CallOptions): void;
+
+/**
+ * Opens a pipelined sender.
+ * A named sender fences the earlier instance of its name and continues its numbering. `site` is where planMoves
+ * considers the traffic to originate.
+ */
+declare function openSender(name?: string | null, options?: { site?: string } & CallOptions): Sender;
+
+/**
+ * Opens a durable cursor for reading a mailbox's messages.
+ * A new subscription starts after the last accepted message; an existing one, after its last acknowledged offset.
+ */
+declare function openSubscription(mailbox: string, name: string, options?: CallOptions): Subscription;
+
+// #endregion
+// #region Results
+
+/**
+ * Waits until all accepted messages are handled and their sends accepted.
+ * With `transitive`, it also waits for what those sends cause. A suspended group throws GROUP_SUSPENDED, or with
+ * `onSuspended: 'report'` is returned.
+ */
+declare function waitUntilHandled(
+  selector: Selector,
+  options?: { transitive?: boolean; onSuspended?: 'throw' | 'report' } & CallOptions,
+): SuspendedGroup[];
+
+/** Returns a group's committed briefcase. */
+declare function getBriefcase(mailbox: string, group: string | Group, options?: CallOptions): any;
+
+/** Returns a group's committed briefcases by mailbox name. */
+declare function getBriefcases(selector: Selector, group: string | Group, options?: CallOptions): Record<string, any>;
+
+/** Lists skipped messages and effects that could not be delivered. */
+declare function listDeadLetters(selector: Selector, options?: CallOptions): DeadLetter[];
+
+/** Deletes dead letters and returns their count. */
+declare function deleteDeadLetters(selector: Selector, options?: CallOptions): number;
+
+// #endregion
+// #region Placement
+
+/** Lists the cluster's nodes. */
+declare function listNodes(options?: CallOptions): NodeDescription[];
+
+/**
+ * Moves mailboxes and returns when the destination serves.
+ * The result is one location for a name, and an array for a glob or an array of names.
+ * @example moveMailbox('rig/17', { site: 'site-0' })
+ */
+declare function moveMailbox<S extends Selector>(
+  selector: S,
+  target: Target & CallOptions,
+  options?: CallOptions,
+): S extends `${string}*${string}` ? MoveResult[] : S extends string ? MoveResult : MoveResult[];
+
+/** Moves each mailbox to its own target, in parallel. */
+declare function moveMailboxes(moves: Iterable<{ name: string } & Target>, options?: CallOptions): MoveResult[];
+
+/**
+ * Plans the moves that put each mailbox at the site that sends it most.
+ * @example moveMailboxes(planMoves('rig/*', { maxMoves: 1000 }))
+ */
+declare function planMoves(selector: Selector, options?: { maxMoves?: number } & CallOptions): { name: string; site: string }[];
+
+// #endregion
+// #region Utilities
+
+/** Writes test cases as a JUnit XML file. */
+declare function writeJUnitReport(path: string, cases: Iterable<TestCase>): void;
+
+/**
+ * Reads a UTF-8 file.
+ * A byte order mark is dropped and CRLF becomes LF.
+ */
+declare function readTextFile(path: string): string;
+
+/** Writes a UTF-8 file and creates its parent directories. */
+declare function writeTextFile(path: string, text: string): void;
+
+/** Blocks the script while its senders continue. */
+declare function sleep(ms: number): void;
+
+/** Lists the functions, or describes one function or type. */
+declare function help(topic?: string | Function): void;
+
+// #endregion
+
+/** The command-line arguments after the script's file name. */
+declare const args: string[];
+
+/** `warn` and `error` print to standard error, the others to standard output. */
+declare const console: {
+  log(...values: unknown[]): void;
+  info(...values: unknown[]): void;
+  debug(...values: unknown[]): void;
+  warn(...values: unknown[]): void;
+  error(...values: unknown[]): void;
+  assert(condition: unknown, ...values: unknown[]): void;
+  table(rows: object, columns?: string[]): void;
+};
+
+/** Timers run only while the script awaits a promise or has reached its end. */
+declare const setTimeout: (callback: (...values: any[]) => void, delayMs?: number, ...values: unknown[]) => number;
+
+/** Cancels a timer that setTimeout returned. */
+declare const clearTimeout: (timerId: number) => void;
+
+/** A monotonic clock in milliseconds. */
+declare const performance: { now(): number };
+
+/** A mailbox name, a glob in which `*` matches any characters, or a collection of names or descriptions. */
+type Selector = string | Iterable<string | { name: string }>;
+
+/** One group or several, each optionally with its own options. */
+type Groups = Group | ({ group: Group } & GroupOptions) | (Group | ({ group: Group } & GroupOptions))[];
+
+/** Any live node that matches all given members. */
+interface Target {
+  site?: string;
+  machine?: string;
+  node?: string;
+}
+
+/** The options of every call that reaches the cluster. */
+interface CallOptions {
+  /** The call throws after this time without progress. Default: 60,000. */
+  timeoutMs?: number;
+  /** Whether a selector may match nothing. Default: it throws NO_MATCH. */
+  allowEmpty?: boolean;
+}
+
+/** How an attached group runs. */
+interface GroupOptions {
+  /** What handlers see as `ctx.params`. Default: `{}`. */
+  params?: unknown;
+  /** What happens to a message after three failed attempts. Default: 'suspend'. */
+  onError?: 'suspend' | 'deadLetter';
+  /** The limit of one handler run. Default: the cluster's limit. */
+  timeoutMs?: number;
+}
+
+/** In attachGroup and replaceGroup, `timeoutMs` limits handler runs and `callTimeoutMs` limits the call. */
+interface AttachOptions extends GroupOptions {
+  callTimeoutMs?: number;
+  allowEmpty?: boolean;
+}
+
+/** A new mailbox. `params` and `onError` are the defaults of its `groups`. */
+interface MailboxOptions extends Target, Pick<GroupOptions, 'params' | 'onError'> {
+  groups?: Groups;
+  controller?: (ControllerDefinition & ThisType<any>) | string;
+}
+
+/** The result of defineGroup. It is plain data, so it can be passed in params, messages and briefcases. */
+interface Group {
+  readonly name: string;
+  readonly source: string;
+}
+
+/** The handlers of a group. A throw or a timeout rolls back the run's briefcase changes and effects. */
+interface GroupDefinition {
+  /** Runs once, at attach. Default: `{}`. */
+  createBriefcase?(params: any): unknown;
+  /** Runs once, at replaceGroup, and returns the new briefcase. */
+  migrateBriefcase?(briefcase: any): unknown;
+  /** Runs once, after createBriefcase. */
+  onAttach?(ctx: HandlerContext): void;
+  onMessage?(message: Message, ctx: HandlerContext): void;
+  /** Runs once per expiration, across moves and crashes. */
+  onTimer?(name: string, ctx: HandlerContext): void;
+  /** Runs after a move. */
+  onArrival?(ctx: HandlerContext): void;
+  /** Runs after the owner changed without a move, before overdue timers. */
+  onFailover?(ctx: HandlerContext): void;
+  /** Runs once, at detach or delete. */
+  onDetach?(ctx: HandlerContext): void;
+  [constantOrHelper: string]: any;
+}
+
+/** The `ctx` argument of handlers. Effects commit with the run; one that cannot be delivered becomes a dead letter. */
+interface HandlerContext {
+  briefcase: any;
+  readonly params: any;
+  readonly mailbox: string;
+  /** When the event was accepted. */
+  readonly nowMs: number;
+  readonly location: Required<Target>;
+  send(mailbox: string, body: unknown): void;
+  setTimer(name: string, delayMs: number, options?: { repeat?: boolean }): void;
+  cancelTimer(name: string): void;
+  log(...values: unknown[]): void;
+  moveMailbox(target: Target): void;
+  moveMailbox(mailbox: string, target: Target): void;
+  createMailbox(name: string, options?: MailboxOptions): void;
+  deleteMailbox(mailbox?: string, options?: { force?: boolean }): void;
+  attachGroup(mailbox: string, groups: Groups, options?: GroupOptions): void;
+  detachGroup(mailbox: string, group: string, options?: { force?: boolean }): void;
+}
+
+/** An accepted message. */
+interface Message {
+  body: any;
+  sender: string;
+  /** Counts from 1 for each sender and mailbox. */
+  sequence: number;
+  /** The position in the mailbox's order. Offsets increase, with gaps. */
+  offset: number;
+  acceptedAtMs: number;
+}
+
+/** Each hook returns true, or the reason for its veto. A missing hook allows the request. */
+interface ControllerDefinition {
+  allowCreate?(request: ControllerRequest): true | string;
+  allowAttach?(request: ControllerRequest): true | string;
+  allowMove?(request: ControllerRequest): true | string;
+  allowArrival?(request: ControllerRequest): true | string;
+  allowSender?(request: ControllerRequest): true | string;
+  [constantOrHelper: string]: any;
+}
+
+/** The argument of a controller's hook. */
+interface ControllerRequest {
+  mailbox: string;
+  /** In allowCreate, allowAttach and allowSender. */
+  location: Required<Target>;
+  /** In allowAttach. */
+  group: string;
+  /** In allowSender. */
+  sender: string;
+  /** In allowMove and allowArrival. */
+  from: Required<Target>;
+  /** In allowMove and allowArrival. */
+  to: Required<Target>;
+}
+
+/** The result of openSender. Each mailbox has its own buffer and sequence numbers. */
+interface Sender {
+  /** Blocks only while the mailbox's buffer is full. */
+  send(mailbox: string, body: unknown): void;
+  /** Returns false instead of blocking. */
+  trySend(mailbox: string, body: unknown): boolean;
+  /** Waits until all messages are acknowledged. */
+  flush(options?: CallOptions): void;
+  /** Returns the last sequence number that the mailbox has saved, or 0. */
+  getLastSequence(mailbox: string): number;
+  /** Flushes, then releases the sender. */
+  close(options?: CallOptions): void;
+}
+
+/** The result of openSubscription. The mailbox retains each message until it is acknowledged. */
+interface Subscription {
+  /** Returns the next messages, or an empty array after `timeoutMs` (default: 5,000). */
+  poll(options?: { timeoutMs?: number }): Message[];
+  /** Cumulative and inclusive. */
+  acknowledge(offset: number): void;
+  /** Keeps the cursor. */
+  close(): void;
+  delete(): void;
+}
+
+/** An item of listNodes. */
+interface NodeDescription {
+  id: string;
+  machine: string;
+  site: string;
+  region: string;
+  state: 'up' | 'down' | 'draining' | 'retired';
+}
+
+/** The location of a mailbox. Each move increases its epoch. */
+interface MoveResult extends Required<Target> {
+  name: string;
+  epoch: number;
+}
+
+/** The state of a mailbox. Backlogs count unhandled events. */
+interface MailboxDescription extends MoveResult {
+  backlog: number;
+  backlogBytes: number;
+  groups: GroupDescription[];
+  subscriptions: { name: string; nextOffset: number; backlog: number }[];
+  /** The number of committed effects that are not yet delivered. */
+  outbox: number;
+  deadLetterCount: number;
+  channelCount: number;
+  movePhase: 'reserving' | 'copying' | 'departing' | null;
+  deleting: boolean;
+  replicas: Required<Target>[];
+  /** The messages accepted in the last one to two minutes, by the senders' sites. */
+  traffic: { site: string; messageCount: number }[];
+}
+
+/** The state of an attached group. */
+interface GroupDescription {
+  name: string;
+  state: 'active' | 'suspended' | 'detaching';
+  backlog: number;
+  codeHash: string;
+  briefcaseBytes: number;
+  error: HandlerError | null;
+}
+
+/** Why the event at `offset`, or one of its effects, failed. */
+interface HandlerError {
+  offset: number;
+  message: string;
+  stack: string;
+}
+
+/** An item of waitUntilHandled's result. */
+interface SuspendedGroup {
+  mailbox: string;
+  group: string;
+  backlog: number;
+  error: HandlerError;
+}
+
+/** An item of listDeadLetters. */
+interface DeadLetter {
+  mailbox: string;
+  group: string;
+  /** What failed, such as 'onMessage' or 'send alerts'. */
+  subject: string;
+  message: Message | null;
+  error: HandlerError;
+}
+
+/** A case passes if `failure`, `error` and `skipped` are all absent, null, false or empty. */
+interface TestCase {
+  suite?: string;
+  name: string;
+  failure?: unknown;
+  error?: unknown;
+  skipped?: unknown;
+  timeMs?: number;
+}
+
+/** What a failed call throws. */
+interface PostriderError extends Error {
+  code: string;
+  retryable: boolean;
+  outcome: 'notApplied' | 'unknown';
+  /** Of a bulk call: mailbox names by outcome. Each array is a valid selector. */
+  succeeded?: string[];
+  failed?: string[];
+  unknown?: string[];
+  /** Of a bulk call: the reason for each name in `failed` and `unknown`. */
+  errors?: Record<string, { code: string; message: string; retryable: boolean; outcome: 'notApplied' | 'unknown' }>;
+  /** Of detachGroup and getBriefcases: the briefcase for each name in `succeeded`. */
+  briefcases?: Record<string, any>;
+}
