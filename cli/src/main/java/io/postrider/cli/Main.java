@@ -13,6 +13,7 @@ import io.postrider.cli.command.SendCommand;
 import io.postrider.cli.command.StatusCommand;
 import io.postrider.cli.command.TailCommand;
 import io.postrider.cli.console.ConsoleCommand;
+import io.postrider.cli.demo.DemoCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
