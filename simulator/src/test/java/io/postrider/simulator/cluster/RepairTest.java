@@ -1,0 +1,141 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.harness.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+    @Test
+    void machinesAreLostInTurnUntilThreeRemain() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 11);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        for (int index = 0; index < 8; index++) {
+            fixture.getMachine(index).destroy();
+            fixture.sendToMailboxes();
+            fixture.waitUntilSettled();
+        }
+        fixture.assertThreeReplicasPerShard();
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void replicaIsKeptIfNoOtherMachineIsFree() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        fixture.getMachine(2).kill();
+        fixture.runFor(90_000);
+        ClusterStatus status = fixture.getStatus();
+        assertThat(status.nodes()).map(NodeStatus::state).containsExactly("up", "up", "down");
+        assertThat(status.nodes().getLast().process().dataDirectory()).isNotEmpty();
+        assertThat(status.degradedShards())
+                .hasSize(15)
+                .allMatch(shard -> shard.hasLeader() && shard.reason().endsWith("machine-2 is down"));
+    }
+
+    @Test
+    void returnedNodeGetsItsShardsBack() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        fixture.getMachine(1).cutPower();
+        assertThat(fixture.measureSimulatedMs(fixture::waitUntilSettled)).isBetween(30_000L, 45_000L);
+        fixture.sendToMailboxes();
+        fixture.getMachine(1).start();
+        assertThat(fixture.waitUntilSettled().nodes()).allMatch(node -> node.isUp() && node.mailboxCount() == 1);
+        fixture.assertThreeReplicasPerShard();
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void emptyDisksTakeOverTheShardsOfTheirPredecessors() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        for (SimulatedMachine machine : fixture.cluster.getMachines()) {
+            machine.installEmptyDisk();
+            machine.start();
+            assertThat(fixture.measureSimulatedMs(fixture::waitUntilSettled)).isLessThan(20_000);
+        }
+        assertThat(fixture.waitUntilSettled().nodes())
+                .hasSize(3)
+                .allMatch(node -> node.isUp() && node.mailboxCount() == 1);
+        assertThat(fixture.cluster.groupReplicasByShard()).hasSize(15);
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void terminatingNodeHandsOverEveryShard() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        SimulatedNode node = fixture.cluster.getNodes().getFirst();
+        node.terminate(() -> {});
+        assertThat(fixture.measureSimulatedMs(
+                        () -> fixture.cluster.waitUntil("the node exits", () -> !node.isRunning())))
+                .isLessThan(500);
+        assertThat(fixture.cluster.groupReplicasByShard().keySet())
+                .hasSize(15)
+                .allMatch(shardId -> fixture.cluster.findLeader(shardId) != null);
+    }
+
+    @Test
+    void drainEmptiesLiveAndLostMachines() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        fixture.await(fixture.getOperator().drain(Target.ofMachine("machine-0")));
+        fixture.getMachine(0).destroy();
+        fixture.getMachine(1).destroy();
+        fixture.await(fixture.getOperator().drain(Target.ofMachine("machine-1")));
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().drain(Target.ofMachine("machine-2"))))
+                .hasMessageContaining("add a machine");
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().drain(Target.ofMachine("absent"))))
+                .hasMessageContaining("no node matches");
+        assertThat(fixture.waitUntilSettled().nodes())
+                .map(NodeStatus::state)
+                .containsExactly("retired", "retired", "up", "up", "up");
+
+        fixture.addSite("site-0", 2).forEach(SimulatedMachine::start);
+        assertThat(fixture.waitUntilSettled().reports())
+                .as("the new machines adopt the orphaned shards")
+                .hasSize(10);
+        fixture.assertThreeReplicasPerShard();
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void trustingDisksRevivesShardsAfterALossAndAReboot() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS)))
+                .isEmpty();
+        fixture.getMachine(0).destroy();
+        fixture.getMachine(1).cutPower();
+        fixture.getMachine(1).start();
+        fixture.runFor(20_000);
+        assertThat(fixture.getStatus().degradedShards())
+                .hasSize(15)
+                .allMatch(shard -> !shard.hasLeader() && shard.reason().contains("machine-0 is down"));
+        assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.TRUST_DISKS)))
+                .hasSize(15);
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void acceptingDataLossContinuesFromOneMachine() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        fixture.runFor(1000);
+        fixture.getMachine(0).destroy();
+        fixture.getMachine(1).destroy();
+        assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.TRUST_DISKS)))
+                .isEmpty();
+        assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS)))
+                .hasSize(15);
+        fixture.addSite("site-0", 2).forEach(SimulatedMachine::start);
+        fixture.waitUntilSettled();
+        fixture.assertThreeReplicasPerShard();
+        fixture.assertMessagesRetained();
+    }
+}

@@ -1,0 +1,19 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ScaleTest {
+    @Test
+    void ordinaryNodesDoNoMoreInALargerCluster() {
+        ScaleRun.Result small = new ScaleRun().measureCluster(100);
+        ScaleRun.Result large = new ScaleRun().measureCluster(400);
+        assertThat(large.replicas().getMax()).isEqualTo(3);
+        assertThat(large.idlePeers().getMax()).isLessThanOrEqualTo(4);
+        assertThat(large.peers().getAverage()).isLessThan(1.5 * small.peers().getAverage());
+        assertThat(large.idleFramesPerSecond().getAverage())
+                .isPositive()
+                .isLessThan(1.1 * small.idleFramesPerSecond().getAverage());
+    }
+}
