@@ -229,6 +229,10 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
         endLeadership();
     }
 
+    long getNextIndex(long nodeId) {
+        return node.state().leaderState().getFollowerState(new Endpoint(nodeId)).nextIndex();
+    }
+
     private long getCommitIndex() {
         return node.state().commitIndex();
     }
@@ -310,7 +314,8 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
         long[] indexes = leader.matchIndices(node.state().remoteVotingMembers());
         indexes[indexes.length - 1] = Long.MAX_VALUE;
         java.util.Arrays.sort(indexes);
-        return Math.min(log.getDurableIndex(), indexes[(indexes.length - 1) / 2]);
+        long index = Math.min(log.getDurableIndex(), indexes[(indexes.length - 1) / 2]);
+        return index >= log.getIndex().getLastMembershipIndex() ? index : 0;
     }
 
     private void updateFollowers(LeaderState leader) {

@@ -13,7 +13,6 @@ import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Peer;
-import io.postrider.replication.raft.Consensus;
 import io.postrider.replication.raft.ConsensusListener;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.ReplicaContext;
@@ -30,11 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class MicroRaftTransport implements Transport {
     private final ReplicaContext context;
     private final ConsensusListener listener;
-    private final Consensus consensus;
+    private final MicroRaftCore consensus;
     private final ShardLog log;
     private final Map<Long, Peer> requesters = new HashMap<>();
 
-    MicroRaftTransport(ReplicaContext context, ConsensusListener listener, Consensus consensus) {
+    MicroRaftTransport(ReplicaContext context, ConsensusListener listener, MicroRaftCore consensus) {
         this.context = context;
         this.listener = listener;
         this.consensus = consensus;
@@ -74,16 +73,13 @@ final class MicroRaftTransport implements Transport {
                         MicroRaftModel.packSequences(
                                 request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber()));
             case InstallSnapshotRequest request -> {
-                if (request.getSnapshotIndex() > log.getSnapshotPosition().index()) {
-                    // MicroRaft has truncated its own copy of the log by entry count.
-                    listener.onEntriesDamaged(0);
-                }
+                // MicroRaft truncates its own copy of the log by entry count. The store may still have the entries.
+                long previousIndex = consensus.getNextIndex(nodeId) - 1;
                 sendAppend(
                         peer,
-                        Math.max(request.getSnapshotIndex(), log.getIndex().getBaseIndex()),
-                        0,
-                        0);
-                listener.offerSnapshot(peer);
+                        previousIndex,
+                        (int) (last.index() - previousIndex),
+                        request.getFlowControlSequenceNumber());
             }
             case PreVoteRequest request ->
                 context.send(peer, new Message.VoteRequest(request.getTerm(), 0, true, last));
