@@ -24,7 +24,9 @@ public final class Briefcase {
         return byteCount;
     }
 
-    void apply(BriefcaseChange change) {
+    int prefetch() { return value.length; }
+
+void apply(BriefcaseChange change) {
         switch (change) {
             case Whole whole -> setValue(whole.value());
             case Patch patch -> applyPatch(patch);

@@ -7,6 +7,8 @@ public final class Channel {
     public final int id;
     public final Sender sender;
     public long lastSequence;
+    /** A closed channel remains only until its traffic has left the statistics. */
+    public boolean closed;
 
     // The values of lastSequence at the last two sweeps give idleness and traffic at no cost per message.
     private long sweptSequence;
@@ -20,7 +22,7 @@ public final class Channel {
             long lastSequence,
             long sweptSequence,
             long earlierSweptSequence,
-            int idleMinutes) {}
+            int idleMinutes, boolean closed) {}
 
     /** An identity with its name in UTF-8, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName) {}
@@ -38,10 +40,11 @@ public final class Channel {
         sweptSequence = image.sweptSequence();
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
+closed = image.closed();
     }
 
     Image toImage() {
-        return new Image(id, sender.identity(), lastSequence, sweptSequence, earlierSweptSequence, idleMinutes);
+        return new Image(id, sender.identity(), lastSequence, sweptSequence, earlierSweptSequence, idleMinutes, closed);
     }
 
     public long getRecentMessageCount() {
@@ -53,7 +56,7 @@ public final class Channel {
         idleMinutes = lastSequence == sweptSequence ? idleMinutes + 1 : 0;
         earlierSweptSequence = sweptSequence;
         sweptSequence = lastSequence;
-        return idleMinutes > maxIdleMinutes
+        return idleMinutes > (closed ? 0 : maxIdleMinutes)
                 && (sender.identity().kind() != SenderIdentity.Kind.OUTBOX || lastSequence == 0);
     }
 }

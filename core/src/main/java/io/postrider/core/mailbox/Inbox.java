@@ -39,7 +39,9 @@ public final class Inbox {
         return ring[getIndex(offset)];
     }
 
-    public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+    long prefetch(long offset) { return ring.length == 0 ? 0 : getReference(offset); }
+
+public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
         addReference(store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength));
     }
 

@@ -51,7 +51,7 @@ public final class Mailbox {
     /** Set on the leader while a move copies this mailbox. Not replicated. */
     public @Nullable ChangeTracker changeTracker;
 
-    private @Nullable Channel lastUsedChannel;
+    @Nullable Channel lastUsedChannel;
 
     public Mailbox(long id, String name, MessageStore store) {
         this.id = id;

@@ -41,7 +41,7 @@ final class Descriptions {
                 subscriptions,
                 mailbox.outbox == null ? 0 : mailbox.outbox.getEntryCount(),
                 mailbox.getDeadLetters().size(),
-                mailbox.channels.asList().size(),
+                (int) mailbox.channels.asList().stream().filter(channel -> !channel.closed).count(),
                 move == null ? null : move.getPhaseName(),
                 mailbox.deleting,
                 sumTraffic(mailbox));

@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -30,7 +31,8 @@ final class HandlerScheduler {
     private final LanePolicy lanePolicy;
     private final List<Mailbox> changedMailboxes = new ArrayList<>();
     private final ArrayDeque<AgeCohort> ageCohorts = new ArrayDeque<>();
-    private final DeferredTask dispatch;
+    private final Prefetcher prefetcher = new Prefetcher();
+private final DeferredTask dispatch;
     private final DeferredTask ageCheck;
 
     /** Groups whose uncommitted runs reach the age limit at about the same time. */
@@ -83,8 +85,9 @@ final class HandlerScheduler {
     }
 
     private void dispatchWork() {
-        for (int index = 0; index < changedMailboxes.size(); index++) {
-            Mailbox mailbox = changedMailboxes.get(index);
+        Mailbox[] mailboxes = changedMailboxes.toArray(new Mailbox[0]);
+        prefetcher.prefetchGroups(mailboxes, mailboxes.length);
+        for (Mailbox mailbox : mailboxes) {
             mailbox.scheduled = false;
             for (Group group : mailbox.groups) {
                 if (group.hasWork()) {

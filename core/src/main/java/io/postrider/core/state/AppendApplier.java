@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.codec.LittleEndian;
@@ -18,6 +19,8 @@ final class AppendApplier {
     private static final DataResponse.Appended ALL_ACCEPTED = new DataResponse.Appended(List.of());
 
     private final ShardState state;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final int[] runPositions = new int[Prefetcher.BATCH_SIZE];
 
     AppendApplier(ShardState state) {
         this.state = state;
@@ -28,22 +31,28 @@ final class AppendApplier {
         byte[] array = runs.array();
         int end = runs.offset() + runs.length();
         List<RunRefusal> refusals = null;
-        for (int position = runs.offset(), runIndex = 0;
-                position < end;
-                position = MessageRun.findEnd(array, position), runIndex++) {
-            RunRefusal refusal = applyRun(array, position, runIndex);
-            if (refusal != null) {
-                refusals = refusals == null ? new ArrayList<>() : refusals;
-                refusals.add(refusal);
+        @Nullable Mailbox[] mailboxes = new Mailbox[Prefetcher.BATCH_SIZE];
+        for (int position = runs.offset(), runIndex = 0; position < end; ) {
+            int count = 0;
+            for (; position < end && count < mailboxes.length; position = MessageRun.findEnd(array, position)) { runPositions[count++] = position; }
+            for (int index = 0; index < count; index++) {
+                mailboxes[index] = state.findForUpdate(LittleEndian.getLong(array, runPositions[index] + MessageRun.MAILBOX_ID));
+            }
+            prefetcher.prefetchForAppend(mailboxes, count);
+            for (int index = 0; index < count; index++) {
+                RunRefusal refusal = applyRun(mailboxes[index], array, runPositions[index], runIndex++);
+                if (refusal != null) {
+                    refusals = refusals == null ? new ArrayList<>() : refusals;
+                    refusals.add(refusal);
+                }
             }
         }
         return refusals == null ? ALL_ACCEPTED : new DataResponse.Appended(refusals);
     }
 
-    private @Nullable RunRefusal applyRun(byte[] array, int position, int runIndex) {
-        long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
-        Mailbox mailbox = state.findForUpdate(mailboxId);
+    private @Nullable RunRefusal applyRun(@Nullable Mailbox mailbox, byte[] array, int position, int runIndex) {
         if (mailbox == null) {
+        long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             return state.reservations.containsKey(mailboxId)
                     ? new RunRefusal(runIndex, Reason.NOT_ARRIVED, 0, null)
                     : new RunRefusal(runIndex, Reason.NOT_HERE, 0, state.findHint(mailboxId));

@@ -1,5 +1,8 @@
 package io.postrider.core.state;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -17,13 +20,25 @@ final class CommitApplier {
 
     private final ShardState state;
     private final GroupLifecycle groups;
+    private final Prefetcher prefetcher = new Prefetcher();
 
     CommitApplier(ShardState state, GroupLifecycle groups) {
         this.state = state;
         this.groups = groups;
     }
 
-    void apply(Command.RunCommand command) {
+    /** Prefetches for some of the commands from {@code fromIndex}, and returns the index after them. */
+    int prefetch(List<Command> commands, int fromIndex) {
+        int count = Math.min(Prefetcher.BATCH_SIZE, commands.size() - fromIndex);
+        @Nullable Mailbox[] mailboxes = new Mailbox[count];
+        for (int index = 0; index < count; index++) {
+            if (commands.get(fromIndex + index) instanceof Command.Commit commit) { mailboxes[index] = state.findMailbox(commit.run().mailboxId()); }
+        }
+        prefetcher.prefetchBriefcases(mailboxes, count);
+        return fromIndex + count;
+    }
+
+void apply(Command.RunCommand command) {
         Command.RunId run = command.run();
         Mailbox mailbox = state.findForUpdate(run.mailboxId());
         Group group = mailbox == null || mailbox.epoch != run.epoch() ? null : mailbox.findGroup(run.groupId());

@@ -118,7 +118,12 @@ final class OperationApplier {
 
     private static OperationResult closeChannel(Mailbox mailbox, int channelId) {
         Channel channel = mailbox.findChannel(channelId);
-        if (channel != null && channel.sender.identity().kind() != SenderIdentity.Kind.NAMED) {
+        if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) { return OperationResult.COMPLETED; }
+        SenderIdentity sender = channel.sender.identity();
+        if (sender.kind() == SenderIdentity.Kind.UNNAMED && !sender.site().isEmpty()) {
+            channel.closed = true;
+            mailbox.recordChannelChange(channelId);
+        } else {
             mailbox.removeChannel(channelId);
         }
         return OperationResult.COMPLETED;

@@ -51,15 +51,11 @@ final class CodecFactory {
         if (!type.isRecord()) {
             throw new IllegalArgumentException("no codec for " + type.getName());
         }
-        try {
-            return new RecordCodec(type);
-        } catch (ReflectiveOperationException exception) {
-            throw new IllegalArgumentException("cannot access record " + type.getName(), exception);
-        }
+        return new RecordCodec(type);
     }
 
     @SuppressWarnings("NullAway") // Only components declared @Nullable receive null.
-    private static Codec<Object> createComponentCodec(AnnotatedType type) {
+    static Codec<Object> createComponentCodec(AnnotatedType type) {
         Codec<Object> codec = type instanceof AnnotatedParameterizedType list
                 ? createListCodec(createComponentCodec(list.getAnnotatedActualTypeArguments()[0]))
                 : createCodec((Class<?>) type.getType());
@@ -87,6 +83,7 @@ final class CodecFactory {
                 },
                 reader -> {
                     int count = reader.readCount();
+if (count == 0) { return List.of(); }
                     List<Object> list = new ArrayList<>(Math.min(count, 4096));
                     for (int index = 0; index < count; index++) {
                         list.add(elementCodec.read(reader));
@@ -154,56 +151,4 @@ final class CodecFactory {
         };
     }
 
-    private static final class RecordCodec implements Codec<Object> {
-        private final String name;
-        private final List<Codec<Object>> codecs = new ArrayList<>();
-        private final List<MethodHandle> accessors = new ArrayList<>();
-        private final MethodHandle constructor;
-
-        RecordCodec(Class<?> type) throws ReflectiveOperationException {
-            name = type.getSimpleName();
-            List<Class<?>> types = new ArrayList<>();
-            for (RecordComponent component : type.getRecordComponents()) {
-                Method accessor = component.getAccessor();
-                accessor.setAccessible(true);
-                accessors.add(MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1)));
-                codecs.add(createComponentCodec(component.getAnnotatedType()));
-                types.add(component.getType());
-            }
-            Constructor<?> canonical = type.getDeclaredConstructor(types.toArray(new Class<?>[0]));
-            canonical.setAccessible(true);
-            constructor = MethodHandles.lookup()
-                    .unreflectConstructor(canonical)
-                    .asType(MethodType.genericMethodType(types.size()))
-                    .asSpreader(Object[].class, types.size());
-        }
-
-        @Override
-        public void write(ByteWriter writer, Object value) {
-            for (int index = 0; index < codecs.size(); index++) {
-                Object component;
-                try {
-                    component = (Object) accessors.get(index).invokeExact(value);
-                } catch (Throwable exception) {
-                    throw new IllegalStateException("cannot read component " + index + " of " + name, exception);
-                }
-                codecs.get(index).write(writer, component);
-            }
-        }
-
-        @Override
-        public Object read(ByteReader reader) {
-            Object[] components = new Object[codecs.size()];
-            for (int index = 0; index < components.length; index++) {
-                components[index] = codecs.get(index).read(reader);
-            }
-            try {
-                return (Object) constructor.invokeExact(components);
-            } catch (Error error) {
-                throw error;
-            } catch (Throwable exception) {
-                throw new MalformedDataException("invalid " + name + ": " + exception.getMessage(), exception);
-            }
-        }
-    }
 }
