@@ -24,9 +24,11 @@ public final class Briefcase {
         return byteCount;
     }
 
-    int prefetch() { return value.length; }
+    int prefetch() {
+        return value.length;
+    }
 
-void apply(BriefcaseChange change) {
+    void apply(BriefcaseChange change) {
         switch (change) {
             case Whole whole -> setValue(whole.value());
             case Patch patch -> applyPatch(patch);

@@ -22,7 +22,8 @@ public final class Channel {
             long lastSequence,
             long sweptSequence,
             long earlierSweptSequence,
-            int idleMinutes, boolean closed) {}
+            int idleMinutes,
+            boolean closed) {}
 
     /** An identity with its name in UTF-8, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName) {}
@@ -40,7 +41,7 @@ public final class Channel {
         sweptSequence = image.sweptSequence();
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
-closed = image.closed();
+        closed = image.closed();
     }
 
     Image toImage() {

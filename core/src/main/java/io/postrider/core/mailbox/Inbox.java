@@ -39,9 +39,11 @@ public final class Inbox {
         return ring[getIndex(offset)];
     }
 
-    long prefetch(long offset) { return ring.length == 0 ? 0 : getReference(offset); }
+    long prefetch(long offset) {
+        return ring.length == 0 ? 0 : getReference(offset);
+    }
 
-public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+    public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
         addReference(store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength));
     }
 

@@ -51,7 +51,8 @@ public final class Mailbox {
     /** Set on the leader while a move copies this mailbox. Not replicated. */
     public @Nullable ChangeTracker changeTracker;
 
-    @Nullable Channel lastUsedChannel;
+    @Nullable
+    Channel lastUsedChannel;
 
     public Mailbox(long id, String name, MessageStore store) {
         this.id = id;

@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Loads the objects that a batch will use into the processor's cache.
  *
@@ -41,7 +42,9 @@ public final class Prefetcher {
             Mailbox mailbox = mailboxes[index];
             if (mailbox != null) {
                 sum += mailbox.inbox.prefetch(mailbox.inbox.getNextOffset() - 1) + mailbox.getOutboxBytes();
-                for (Group group : mailbox.groups) { sum += group.executedOffset + group.version + group.mailbox.epoch; }
+                for (Group group : mailbox.groups) {
+                    sum += group.executedOffset + group.version + group.mailbox.epoch;
+                }
             }
         }
         checksum = sum;
@@ -53,7 +56,9 @@ public final class Prefetcher {
         for (int index = 0; index < count; index++) {
             Mailbox mailbox = mailboxes[index];
             if (mailbox != null) {
-                for (Group group : mailbox.groups) { sum += group.briefcase == null ? 0 : group.briefcase.prefetch(); }
+                for (Group group : mailbox.groups) {
+                    sum += group.briefcase == null ? 0 : group.briefcase.prefetch();
+                }
             }
         }
         checksum += sum;

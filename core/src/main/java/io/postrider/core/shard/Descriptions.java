@@ -41,7 +41,9 @@ final class Descriptions {
                 subscriptions,
                 mailbox.outbox == null ? 0 : mailbox.outbox.getEntryCount(),
                 mailbox.getDeadLetters().size(),
-                (int) mailbox.channels.asList().stream().filter(channel -> !channel.closed).count(),
+                (int) mailbox.channels.asList().stream()
+                        .filter(channel -> !channel.closed)
+                        .count(),
                 move == null ? null : move.getPhaseName(),
                 mailbox.deleting,
                 sumTraffic(mailbox));

@@ -1,12 +1,12 @@
 package io.postrider.core.shard;
 
-import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.ArrayDeque;
@@ -32,7 +32,7 @@ final class HandlerScheduler {
     private final List<Mailbox> changedMailboxes = new ArrayList<>();
     private final ArrayDeque<AgeCohort> ageCohorts = new ArrayDeque<>();
     private final Prefetcher prefetcher = new Prefetcher();
-private final DeferredTask dispatch;
+    private final DeferredTask dispatch;
     private final DeferredTask ageCheck;
 
     /** Groups whose uncommitted runs reach the age limit at about the same time. */

@@ -1,8 +1,8 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.SenderIdentity;
@@ -34,9 +34,12 @@ final class AppendApplier {
         @Nullable Mailbox[] mailboxes = new Mailbox[Prefetcher.BATCH_SIZE];
         for (int position = runs.offset(), runIndex = 0; position < end; ) {
             int count = 0;
-            for (; position < end && count < mailboxes.length; position = MessageRun.findEnd(array, position)) { runPositions[count++] = position; }
+            for (; position < end && count < mailboxes.length; position = MessageRun.findEnd(array, position)) {
+                runPositions[count++] = position;
+            }
             for (int index = 0; index < count; index++) {
-                mailboxes[index] = state.findForUpdate(LittleEndian.getLong(array, runPositions[index] + MessageRun.MAILBOX_ID));
+                mailboxes[index] =
+                        state.findForUpdate(LittleEndian.getLong(array, runPositions[index] + MessageRun.MAILBOX_ID));
             }
             prefetcher.prefetchForAppend(mailboxes, count);
             for (int index = 0; index < count; index++) {
@@ -52,7 +55,7 @@ final class AppendApplier {
 
     private @Nullable RunRefusal applyRun(@Nullable Mailbox mailbox, byte[] array, int position, int runIndex) {
         if (mailbox == null) {
-        long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+            long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             return state.reservations.containsKey(mailboxId)
                     ? new RunRefusal(runIndex, Reason.NOT_ARRIVED, 0, null)
                     : new RunRefusal(runIndex, Reason.NOT_HERE, 0, state.findHint(mailboxId));

@@ -40,11 +40,13 @@ public final class CommandApplier {
     public void applyEntry(LogEntry entry, long logTerm, List<@Nullable Consumer<Response>> callbacks) {
         state.timeMs = entry.timeMs();
         int prefetchedIndex = 0;
-for (int index = 0; index < entry.commands().size(); index++) {
+        for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
             if (command instanceof Command.RunCommand run) {
-                if (index >= prefetchedIndex) { prefetchedIndex = commits.prefetch(entry.commands(), index); }
-// Versions restart from the committed one in each term, so runs of two terms must not mix.
+                if (index >= prefetchedIndex) {
+                    prefetchedIndex = commits.prefetch(entry.commands(), index);
+                }
+                // Versions restart from the committed one in each term, so runs of two terms must not mix.
                 if (entry.term() == logTerm) {
                     commits.apply(run);
                 }

@@ -1,16 +1,16 @@
 package io.postrider.core.state;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the outcomes of handler runs. The epoch and version checks keep promise P3. */
 final class CommitApplier {
@@ -32,13 +32,15 @@ final class CommitApplier {
         int count = Math.min(Prefetcher.BATCH_SIZE, commands.size() - fromIndex);
         @Nullable Mailbox[] mailboxes = new Mailbox[count];
         for (int index = 0; index < count; index++) {
-            if (commands.get(fromIndex + index) instanceof Command.Commit commit) { mailboxes[index] = state.findMailbox(commit.run().mailboxId()); }
+            if (commands.get(fromIndex + index) instanceof Command.Commit commit) {
+                mailboxes[index] = state.findMailbox(commit.run().mailboxId());
+            }
         }
         prefetcher.prefetchBriefcases(mailboxes, count);
         return fromIndex + count;
     }
 
-void apply(Command.RunCommand command) {
+    void apply(Command.RunCommand command) {
         Command.RunId run = command.run();
         Mailbox mailbox = state.findForUpdate(run.mailboxId());
         Group group = mailbox == null || mailbox.epoch != run.epoch() ? null : mailbox.findGroup(run.groupId());

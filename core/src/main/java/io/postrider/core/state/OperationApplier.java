@@ -118,7 +118,9 @@ final class OperationApplier {
 
     private static OperationResult closeChannel(Mailbox mailbox, int channelId) {
         Channel channel = mailbox.findChannel(channelId);
-        if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) { return OperationResult.COMPLETED; }
+        if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) {
+            return OperationResult.COMPLETED;
+        }
         SenderIdentity sender = channel.sender.identity();
         if (sender.kind() == SenderIdentity.Kind.UNNAMED && !sender.site().isEmpty()) {
             channel.closed = true;

@@ -1,14 +1,9 @@
 package io.postrider.protocol.codec;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,7 +78,9 @@ final class CodecFactory {
                 },
                 reader -> {
                     int count = reader.readCount();
-if (count == 0) { return List.of(); }
+                    if (count == 0) {
+                        return List.of();
+                    }
                     List<Object> list = new ArrayList<>(Math.min(count, 4096));
                     for (int index = 0; index < count; index++) {
                         list.add(elementCodec.read(reader));
@@ -150,5 +147,4 @@ if (count == 0) { return List.of(); }
             }
         };
     }
-
 }

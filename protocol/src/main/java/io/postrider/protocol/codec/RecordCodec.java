@@ -1,15 +1,15 @@
 package io.postrider.protocol.codec;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record as its components in order.
@@ -28,7 +28,9 @@ final class RecordCodec implements Codec<Object> {
     private volatile @Nullable MethodHandle encoder;
     private volatile @Nullable MethodHandle decoder;
 
-    RecordCodec(Class<?> type) { this.type = type; }
+    RecordCodec(Class<?> type) {
+        this.type = type;
+    }
 
     @Override
     public void write(ByteWriter writer, Object value) {
@@ -58,7 +60,8 @@ final class RecordCodec implements Codec<Object> {
         } catch (MalformedDataException | Error exception) {
             throw exception;
         } catch (Throwable exception) {
-            throw new MalformedDataException("invalid " + type.getSimpleName() + ": " + exception.getMessage(), exception);
+            throw new MalformedDataException(
+                    "invalid " + type.getSimpleName() + ": " + exception.getMessage(), exception);
         }
     }
 
@@ -69,9 +72,12 @@ final class RecordCodec implements Codec<Object> {
             accessor.setAccessible(true);
             String name = PRIMITIVE_NAMES.get(component.getType());
             MethodHandle write = name != null
-                    ? LOOKUP.findVirtual(ByteWriter.class, "write" + name, MethodType.methodType(void.class, component.getType()))
-                    : LOOKUP.findVirtual(Codec.class, "write", WRITE_TYPE).bindTo(CodecFactory.createComponentCodec(component.getAnnotatedType()));
-            MethodHandle get = LOOKUP.unreflect(accessor).asType(MethodType.methodType(write.type().lastParameterType(), Object.class));
+                    ? LOOKUP.findVirtual(
+                            ByteWriter.class, "write" + name, MethodType.methodType(void.class, component.getType()))
+                    : LOOKUP.findVirtual(Codec.class, "write", WRITE_TYPE)
+                            .bindTo(CodecFactory.createComponentCodec(component.getAnnotatedType()));
+            MethodHandle get = LOOKUP.unreflect(accessor)
+                    .asType(MethodType.methodType(write.type().lastParameterType(), Object.class));
             handle = MethodHandles.foldArguments(handle, MethodHandles.filterArguments(write, 1, get));
         }
         return handle;
@@ -84,14 +90,18 @@ final class RecordCodec implements Codec<Object> {
         for (int index = 0; index < components.length; index++) {
             String name = PRIMITIVE_NAMES.get(components[index].getType());
             reads[index] = name != null
-                    ? LOOKUP.findVirtual(ByteReader.class, "read" + name, MethodType.methodType(components[index].getType()))
-                    : LOOKUP.findVirtual(Codec.class, "read", READ_TYPE).bindTo(CodecFactory.createComponentCodec(components[index].getAnnotatedType()));
+                    ? LOOKUP.findVirtual(
+                            ByteReader.class, "read" + name, MethodType.methodType(components[index].getType()))
+                    : LOOKUP.findVirtual(Codec.class, "read", READ_TYPE)
+                            .bindTo(CodecFactory.createComponentCodec(components[index].getAnnotatedType()));
             erasedType = erasedType.appendParameterTypes(reads[index].type().returnType());
         }
-        Constructor<?> constructor = type.getDeclaredConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        Constructor<?> constructor = type.getDeclaredConstructor(
+                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
         constructor.setAccessible(true);
         // filterArguments specifies that its filters run from left to right.
-        MethodHandle handle = MethodHandles.filterArguments(LOOKUP.unreflectConstructor(constructor).asType(erasedType), 0, reads);
+        MethodHandle handle = MethodHandles.filterArguments(
+                LOOKUP.unreflectConstructor(constructor).asType(erasedType), 0, reads);
         return MethodHandles.permuteArguments(handle, READ_TYPE, new int[components.length]);
     }
 }
