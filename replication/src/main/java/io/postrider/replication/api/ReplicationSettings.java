@@ -10,7 +10,7 @@ package io.postrider.replication.api;
  * @param cacheBytes the limit of applied entries that stay in the heap for lagging followers
  * @param frameBytes the size above which entries and snapshot data are split over frames
  * @param windowBytes the limit of unacknowledged data per shard and follower
- * @param reserveBytes the free space below which the disk counts as full
+ * @param reserveBytes the free space below which the disk counts as full; at most a third of the volume applies
  * @param heartbeatMs the period of heartbeats
  * @param electionTimeoutMs the least silence after which a follower suspects a connected leader
  */

@@ -24,6 +24,11 @@ public interface Disk {
 
     long getFreeBytes() throws IOException;
 
+    /** Returns the size of the volume. */
+    default long getTotalBytes() throws IOException {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the last value of {@link #writeWatermark}, or an empty array if the machine has restarted since. */
     byte[] readWatermark() throws IOException;
 

@@ -2,30 +2,22 @@ package io.postrider.replication.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system. */
 public final class FileDisk implements Disk, Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
-    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
     private final Path directory;
     private final FileStore fileStore;
-    private @Nullable FileChannel watermarkChannel;
+    private @Nullable WatermarkFile watermarkFile;
     private boolean isWatermarkOpened;
 
     /** Creates {@code directory} if it does not exist. */
@@ -83,46 +75,36 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public long getTotalBytes() throws IOException {
+        return fileStore.getTotalSpace();
+    }
+
+    @Override
     public synchronized byte[] readWatermark() throws IOException {
-        return openWatermark() == null ? new byte[0] : Files.readAllBytes(getWatermarkPath());
+        WatermarkFile file = openWatermark();
+        return file == null ? new byte[0] : file.read();
     }
 
     @Override
     public synchronized void writeWatermark(byte[] watermark) throws IOException {
-        FileChannel channel = openWatermark();
-        ByteBuffer buffer = ByteBuffer.wrap(watermark);
-        while (channel != null && buffer.hasRemaining()) {
-            channel.write(buffer, buffer.position());
+        WatermarkFile file = openWatermark();
+        if (file != null) {
+            file.write(watermark);
         }
     }
 
-    /** Returns the file in tmpfs that holds the watermark. Delete it together with the directory. */
-    public Path getWatermarkPath() {
-        byte[] key = directory.toString().getBytes(StandardCharsets.UTF_8);
-        return SHARED_MEMORY.resolve("postrider-" + UUID.nameUUIDFromBytes(key));
-    }
-
-    private @Nullable FileChannel openWatermark() throws IOException {
+    private @Nullable WatermarkFile openWatermark() {
         if (!isWatermarkOpened) {
-            if (Files.isWritable(SHARED_MEMORY)
-                    && Files.getFileStore(SHARED_MEMORY).type().equals("tmpfs")) {
-                watermarkChannel = FileChannel.open(
-                        getWatermarkPath(),
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE,
-                        LinkOption.NOFOLLOW_LINKS);
-            } else {
-                LOGGER.info("{} is not a writable tmpfs: every restart queries the peers", SHARED_MEMORY);
-            }
             isWatermarkOpened = true;
+            watermarkFile = WatermarkFile.open(directory);
         }
-        return watermarkChannel;
+        return watermarkFile;
     }
 
     @Override
     public synchronized void close() throws IOException {
-        if (watermarkChannel != null) {
-            watermarkChannel.close();
+        if (watermarkFile != null) {
+            watermarkFile.close();
         }
     }
 

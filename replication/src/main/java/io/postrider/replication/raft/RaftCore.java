@@ -181,6 +181,10 @@ public final class RaftCore implements Consensus {
     private CandidateRole becomeCandidate(int minDelayMs) {
         leaveRole();
         int delayMs = minDelayMs + context.getLoop().getRandom().nextInt(minDelayMs + 1);
+        if (listener.getHealth().appliedIndex() < log.getSnapshotPosition().index()) {
+            // A replica that is not restoring a snapshot can serve sooner.
+            delayMs += context.getSettings().heartbeatMs();
+        }
         candidate = new CandidateRole(context, delayMs, roundTripMs, this::becomeLeader);
         return candidate;
     }

@@ -23,6 +23,7 @@ public final class SegmentStore {
     private final LogWriter writer;
     private final EntryCache.Budget cacheBudget;
     private final Map<Integer, ShardLog> logs = new TreeMap<>();
+    private final long reserveBytes;
     private long freeBytes;
     private long batchCountAtSpaceCheck;
     private int ticksSinceSpaceCheck;
@@ -49,6 +50,8 @@ public final class SegmentStore {
                         shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isWatermarkReached())));
         writeCheckpoint();
         deleteUnusedSnapshots();
+        reserveBytes = Math.min(
+                environment.settings().reserveBytes(), environment.disk().getTotalBytes() / 3);
         freeBytes = environment.disk().getFreeBytes();
     }
 
@@ -79,12 +82,12 @@ public final class SegmentStore {
     }
 
     public boolean isDiskFull() {
-        return freeBytes < environment.settings().reserveBytes();
+        return freeBytes < reserveBytes;
     }
 
     /** The last quarter of the reserve is for the log alone. */
     public boolean hasSpaceForSnapshots() {
-        return freeBytes >= environment.settings().reserveBytes() / 4;
+        return freeBytes >= reserveBytes / 4;
     }
 
     public void onTick() {

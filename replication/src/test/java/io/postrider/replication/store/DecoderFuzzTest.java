@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -30,11 +29,6 @@ class DecoderFuzzTest {
 
     @TempDir
     static Path directory;
-
-    @AfterAll
-    static void deleteWatermark() throws IOException {
-        Files.deleteIfExists(new FileDisk(directory).getWatermarkPath());
-    }
 
     static byte[] readSampleSegment() throws IOException {
         try (InputStream input = DecoderFuzzTest.class.getResourceAsStream("/format-1/segment-0")) {

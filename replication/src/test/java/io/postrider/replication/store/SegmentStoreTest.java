@@ -17,19 +17,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The store and metadata files on the real file system. */
 class SegmentStoreTest {
     @TempDir
     Path directory;
-
-    @AfterEach
-    void deleteWatermark() throws IOException {
-        Files.deleteIfExists(new FileDisk(directory).getWatermarkPath());
-    }
 
     @Test
     void entriesAndStateSurviveReopeningAndTruncation() throws IOException {
@@ -69,11 +65,16 @@ class SegmentStoreTest {
     }
 
     @Test
-    void missingWatermarkStartsRecovery() throws IOException {
+    @EnabledOnOs(OS.LINUX)
+    void onlyMatchingWatermarkSkipsRecovery() throws IOException {
         try (StoreFixture fixture = openStore()) {
             fixture.store.createLog(MEMBERSHIP).finishRecovery();
         }
-        deleteWatermark();
+        try (StoreFixture fixture = openStore()) {
+            assertThat(fixture.store.findLog(7).isRecovering()).isFalse();
+            fixture.runTasks();
+            fixture.disk.writeWatermark(new byte[16]);
+        }
         try (StoreFixture fixture = openStore()) {
             assertThat(fixture.store.findLog(7).isRecovering()).isTrue();
         }

@@ -1,0 +1,93 @@
+package io.postrider.replication.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The watermark of one directory, in a private directory in tmpfs. Losing it is safe: the replicas ask their peers. */
+final class WatermarkFile implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkFile.class);
+    private static final String LINK_SUFFIX = ".directory";
+
+    private final Path path;
+    private final FileChannel channel;
+
+    private WatermarkFile(Path directory) throws IOException {
+        UserPrincipal owner = Files.getOwner(directory);
+        Path sharedMemory = Path.of("/dev/shm");
+        if (!Files.getFileStore(sharedMemory).type().equals("tmpfs")) {
+            throw new IOException(sharedMemory + " is not a tmpfs");
+        }
+        Path parent = sharedMemory.resolve("postrider-" + owner.getName());
+        Files.createDirectories(
+                parent, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        if (!Files.getOwner(parent, LinkOption.NOFOLLOW_LINKS).equals(owner)) {
+            throw new IOException(parent + " does not belong to " + owner.getName());
+        }
+        deleteOrphans(parent);
+        String name = UUID.nameUUIDFromBytes(directory.toString().getBytes(StandardCharsets.UTF_8))
+                .toString();
+        if (!Files.isSymbolicLink(parent.resolve(name + LINK_SUFFIX))) {
+            Files.createSymbolicLink(parent.resolve(name + LINK_SUFFIX), directory);
+        }
+        path = parent.resolve(name);
+        channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.size() == 0) {
+            // Allocates the page now, so that a full tmpfs cannot fail a log write later.
+            write(new byte[1]);
+        }
+    }
+
+    /** Returns null if this machine has no usable tmpfs. */
+    static @Nullable WatermarkFile open(Path directory) {
+        try {
+            return new WatermarkFile(directory);
+        } catch (IOException exception) {
+            LOGGER.warn(
+                    "no watermark for {}, so every restart waits for all peers: {}", directory, exception.toString());
+            return null;
+        }
+    }
+
+    byte[] read() throws IOException {
+        return Files.readAllBytes(path);
+    }
+
+    void write(byte[] watermark) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(watermark);
+        while (buffer.hasRemaining()) {
+            channel.write(buffer, buffer.position());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    /** Deletes the watermarks of deleted directories, whose links dangle. */
+    private static void deleteOrphans(Path parent) throws IOException {
+        try (DirectoryStream<Path> links = Files.newDirectoryStream(parent, "*" + LINK_SUFFIX)) {
+            for (Path link : links) {
+                if (Files.notExists(link)) {
+                    Files.deleteIfExists(
+                            parent.resolve(link.getFileName().toString().replace(LINK_SUFFIX, "")));
+                    Files.deleteIfExists(link);
+                }
+            }
+        }
+    }
+}
