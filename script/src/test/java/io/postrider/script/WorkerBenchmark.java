@@ -20,11 +20,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Drives one worker with the campaign's traffic: two groups per mailbox, Zipf access, 100-byte bodies, 1% sends and about
  * 0.1 commits per run. Arguments: {@code js} or {@code java}, the mailbox count and the duration in seconds. With
- * {@code -DattachAtSecond=N}, new code replaces the second group at that time. journal/handler-speed.md has the command.
+ * {@code -DattachAtSecond=N}, new code replaces the second group at that time;
+ * {@code -DidleSeconds=N} delays the load. journal/handler-speed.md has the command.
  */
 public final class WorkerBenchmark {
     private static final int BATCH_MESSAGE_COUNT = 1000;
@@ -95,7 +97,7 @@ public final class WorkerBenchmark {
         }
     }
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
         boolean isJava = arguments[0].equals("java");
         String limits = isJava
                 ? "if (body.getDouble(\"celsius\") > context.getParams().getDouble(\"maxCelsius\")) context.sendEncoded(\"alerts\", "
@@ -108,6 +110,7 @@ public final class WorkerBenchmark {
         WorkerBenchmark benchmark = new WorkerBenchmark(Integer.parseInt(arguments[1]));
         List<GroupDefinition> groups = List.of(defineGroup(isJava, digest), defineGroup(isJava, limits));
         System.out.printf("start and prepare: %d ms%n", (System.nanoTime() - startNs) / 1_000_000);
+        TimeUnit.SECONDS.sleep(Integer.getInteger("idleSeconds", 0));
         long emptyHeapBytes = measureHeapBytes();
         benchmark.attachGroup(0, groups.get(0));
         benchmark.attachGroup(1, groups.get(1));

@@ -117,7 +117,7 @@ public final class ValueReader {
         int length = readCount();
         try {
             return new BigInteger(array, skip(length), length);
-        } catch (NumberFormatException | ArithmeticException exception) {
+        } catch (ArithmeticException exception) {
             throw new MalformedDataException("invalid BigInt of " + length + " bytes", exception);
         }
     }

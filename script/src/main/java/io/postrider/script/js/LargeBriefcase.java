@@ -122,6 +122,10 @@ final class LargeBriefcase {
             field.committed = encoded;
             byteCount += field.getByteCount();
             changes.add(new BriefcaseChange.KeyChange(field.key, encoded));
+            if (field.value instanceof TruffleString) {
+                // Decoding a string is only a copy, so it is not kept twice.
+                field.value = null;
+            }
         }
         return true;
     }

@@ -1,5 +1,6 @@
 package io.postrider.script.js;
 
+import com.oracle.truffle.api.Truffle;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.lang.JavaScriptLanguage;
 import com.oracle.truffle.js.runtime.JSContext;
@@ -19,6 +20,13 @@ import org.slf4j.LoggerFactory;
 
 /** The GraalJS engine of a process, which shares compiled code among its contexts, and the contexts that are not in use. */
 public final class SandboxPool implements AutoCloseable {
+    static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
+    /**
+     * Calls and loop iterations after which a function is compiled. Starting the compiler costs seconds of CPU time and
+     * saves about a microsecond per run, so a small node waits longer. See journal/handler-speed.md.
+     */
+    static final int COMPILATION_THRESHOLD = HAS_SPARE_CORES ? 50_000 : 1_000_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SandboxPool.class);
     private static final int MAX_IDLE_CONTEXTS = 4;
     /** Read-only {@code Uint8Array} constants are backed by host buffers. No member of a host object is accessible. */
@@ -105,7 +113,7 @@ public final class SandboxPool implements AutoCloseable {
     private static Engine createEngine() {
         // One allocation must not be able to take most of the heap before the watchdog's next tick.
         long maxAllocationLength = Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 29);
-        Engine engine = Engine.newBuilder("js")
+        Engine.Builder builder = Engine.newBuilder("js")
                 .allowExperimentalOptions(true)
                 .option("engine.WarnInterpreterOnly", "false")
                 .option("js.allow-eval", "false")
@@ -118,12 +126,16 @@ public final class SandboxPool implements AutoCloseable {
                 // A lazy substring in a briefcase would retain the whole string that it came from.
                 .option("js.string-lazy-substrings", "false")
                 .option("js.string-length-limit", Long.toString(maxAllocationLength))
-                .option("js.max-typed-array-length", Long.toString(maxAllocationLength))
-                .build();
-        if (engine.getImplementationName().equals("Interpreted")) {
+                .option("js.max-typed-array-length", Long.toString(maxAllocationLength));
+        if (!Truffle.getRuntime().getName().equals("Interpreted")) {
+            builder.option("engine.MultiTier", "false")
+                    .option("engine.DynamicCompilationThresholds", "false")
+                    .option("engine.SingleTierCompilationThreshold", Integer.toString(COMPILATION_THRESHOLD))
+                    .option("engine.CompilerThreads", HAS_SPARE_CORES ? "2" : "1");
+        } else {
             LOGGER.warn("the Graal compiler is not available, so JavaScript handlers are interpreted and run slower");
         }
-        return engine;
+        return builder.build();
     }
 
     private static Context createContext(Engine engine) {

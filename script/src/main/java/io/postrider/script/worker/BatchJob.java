@@ -104,7 +104,8 @@ final class BatchJob implements Job {
 
     private void startTask(Workspace workspace, WorkBatch.Task task, boolean isLate) {
         completedCount = 0;
-        LiveGroup group = workspace.getGroup(task.slot);
+        int slot = task.slot;
+        LiveGroup group = workspace.getGroup(slot);
         if (group == null) {
             LoadFailure failure = loadFailures.get(task.slot);
             batch.results.add(
@@ -121,9 +122,8 @@ final class BatchJob implements Job {
                 runTask(workspace, task, group);
             } catch (Throwable thrown) {
                 // The briefcase goes first, because it may be what filled the heap.
-                group.discardBriefcase();
+                workspace.unloadGroup(slot);
                 Throwable failure = workspace.abortRun(thrown);
-                workspace.unloadGroup(task.slot);
                 batch.results.add(
                         createFailure(taskIndex, failure, workspace.formatStack(failure, group.getDefinition())));
             }

@@ -9,11 +9,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a definition, and runs sample messages so that its code is compiled before a mailbox depends on it. */
+/** Checks a definition, and runs sample messages so that its code is warm before a mailbox depends on it. */
 final class PrepareJob implements Job {
     private static final long MAX_WARM_UP_NS = TimeUnit.MILLISECONDS.toNanos(200);
-    /** Above the call count at which Truffle queues a function for its optimizing tier. */
-    private static final int WARM_UP_RUN_COUNT = 12_000;
+    /** Enough to parse and specialize the code. The interpreter is then fast enough for a hot mailbox. */
+    private static final int WARM_UP_RUN_COUNT = 2000;
 
     private final GroupDefinition definition;
     private final Slice sampleRecords;
@@ -66,7 +66,6 @@ final class PrepareJob implements Job {
             }
             isWarmByCodeHash.put(definition.codeHash(), true);
         }
-        group.discardBriefcase();
         workspace.unloadGroup(0);
     }
 

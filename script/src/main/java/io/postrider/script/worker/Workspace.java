@@ -38,7 +38,11 @@ final class Workspace implements AutoCloseable {
     }
 
     void unloadGroup(int slot) {
-        if (slot < slots.length) {
+        LiveGroup group = getGroup(slot);
+        if (group != null) {
+            // The language runtime may still refer to the group that ran last.
+            group.discardBriefcase();
+            group.setCommitted(null);
             slots[slot] = null;
         }
     }

@@ -15,7 +15,7 @@
     briefcase.checksum = (Math.imul(briefcase.checksum, 31) + body.content[0] + sequence) | 0;
     briefcase.byLabel[body.label] = (briefcase.byLabel[body.label] ?? 0) + 1;
     if (briefcase.runs++ % 64 === 0) {
-      briefcase.recent = [...briefcase.recent.slice(-3), ctx.nowMs];
+      briefcase.recent.push(ctx.nowMs);
       ctx.send(`${ctx.mailbox}/output`, { runs: briefcase.runs, location: ctx.location });
     }
   },

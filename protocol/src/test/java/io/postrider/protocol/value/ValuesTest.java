@@ -1,0 +1,107 @@
+package io.postrider.protocol.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.math.BigInteger;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValuesTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [null,false,true]                  | 0b03000203
+            127                                | ff
+            -1                                 | 04ffffffff
+            0.5                                | 05000000000000e03f
+            {"$number":"NaN"}                  | 05000000000000f87f
+            {"$bigint":"256"}                  | 06020100
+            {"é":"€"}                          | 0e030701e90802ac20
+            {"$bytes":"AQI="}                  | 09020102
+            {"$date":"1970-01-01T00:00:00Z"}   | 0a0000000000000000
+            {"$set":[1]}                       | 0c0181
+            {"$map":[[1,2]]}                   | 0d018182
+            {"$object":{"$set":1}}             | 0e0607042473657481
+            """)
+    void formatVersion1IsStable(String json, String hex) {
+        assertThat(HexFormat.of().formatHex(JsonValues.parseJson(json))).isEqualTo(hex);
+        assertThat(JsonValues.toJson(parseHex(hex)).toString()).isEqualTo(json);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "12", "0400", "8080", "0601", "080100", "0bffffffff0f", "0e018080", "0b011102", "0b02801101"
+            })
+    void malformedValuesAreRefused(String hex) {
+        assertThatThrownBy(() -> Values.decode(parseHex(hex))).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> Values.validate(parseHex(hex), 64)).isInstanceOf(MalformedDataException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "{} {}", "{\"$bytes\":1}", "{\"$date\":\"today\"}", "{\"$map\":[[1]]}", "{\"$bigint\":\"x\"}"
+            })
+    void invalidJsonIsRefused(String json) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> JsonValues.parseJson(json))
+                .withMessageStartingWith("invalid");
+    }
+
+    @Test
+    void integersKeepEveryDigit() {
+        assertThat(Values.decode(JsonValues.parseJson("[1.0, 9007199254740991, 9007199254740993]")))
+                .isEqualTo(List.of(1, 9007199254740991L, new BigInteger("9007199254740993")));
+    }
+
+    @Test
+    void nestingLimitIsExact() {
+        Slice value = parseHex("0b01".repeat(65) + "00");
+        Values.validate(value, 65);
+        assertThatThrownBy(() -> Values.validate(value, 64)).hasMessageContaining("65; maxNestingDepth is 64");
+    }
+
+    @Test
+    void referencesCannotExpandExponentially() {
+        // Each array holds the previous array and a reference to it.
+        String hex = "0b00";
+        for (int level = 0; level < 30; level++) {
+            hex = "0b02" + hex + "11" + HexFormat.of().toHexDigits((byte) (hex.length() / 2));
+        }
+        Slice value = parseHex(hex);
+        assertThatThrownBy(() -> JsonValues.toJson(value)).hasMessageContaining("references expand");
+    }
+
+    @Test
+    void patchBecomesOneValueWithItsReferences() {
+        BriefcaseChange patch = new BriefcaseChange.Patch(
+                true,
+                List.of(
+                        new BriefcaseChange.KeyChange("count", Values.encode(1)),
+                        new BriefcaseChange.KeyChange(
+                                "pair", parseHex("0b020b01851103").array())));
+        assertThat(JsonValues.toJson(Slice.of(Values.encodeBriefcase(patch))).toString())
+                .isEqualTo("{\"count\":1,\"pair\":[[5],[5]]}");
+    }
+
+    @Test
+    void viewReadsFieldsInAnyOrder() {
+        ObjectView view = new ObjectView()
+                .reset(JsonValues.parseJson("{\"kind\":\"probe\",\"tags\":[{\"a\":1}],\"celsius\":91.5}"));
+        assertThat(view.getDouble("celsius")).isEqualTo(91.5);
+        assertThat(view.getString("kind")).isEqualTo("probe");
+        assertThatThrownBy(() -> view.getInt("celsius")).hasMessage("expected an int32, found 91.5");
+        assertThatThrownBy(() -> view.getInt("volts")).hasMessage("object has no field 'volts'");
+    }
+
+    private static Slice parseHex(String hex) {
+        return Slice.of(HexFormat.of().parseHex(hex));
+    }
+}
