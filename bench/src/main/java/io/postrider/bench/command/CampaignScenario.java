@@ -182,7 +182,7 @@ final class CampaignScenario extends Scenario {
 
     private static void sampleResources(
             BenchCluster cluster, RunningPhase running, BackgroundTask task, Report report) {
-        long periodMicros = running.getWindowMicros() / RESOURCE_SAMPLE_COUNT;
+        long periodMicros = Math.max(RunClock.SECOND, running.getWindowMicros() / RESOURCE_SAMPLE_COUNT);
         for (long offset = 0; task.sleepUntil(running.getWindowStartMicros() + offset); offset += periodMicros) {
             Report row = report.addRow("resources")
                     .addFigure("second", offset / RunClock.SECOND)

@@ -1,0 +1,202 @@
+package io.postrider.bench.kafka;
+
+import io.postrider.bench.cluster.Processes;
+import io.postrider.bench.load.Futures;
+import io.postrider.bench.load.RunClock;
+import io.postrider.bench.peer.PeerTraffic;
+import io.postrider.server.process.NodeLauncher;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Uuid;
+
+/** Three brokers that are also KRaft controllers, and three Streams instances. All end with this JVM. */
+final class KafkaCluster implements AutoCloseable {
+    static final String INPUT_TOPIC = "input";
+    static final String OUTPUT_TOPIC = "output";
+
+    private static final int NODE_COUNT = 3;
+    /** Bounds the disk use. It must exceed the largest backlog. */
+    private static final long INPUT_RETENTION_BYTES = 1_500_000_000;
+
+    private static final long START_TIMEOUT_MICROS = 120 * RunClock.SECOND;
+    private static final String COMMON_JVM_OPTIONS = "-XX:+UseTransparentHugePages -XX:-UsePerfData"
+            + " --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow"
+            + " -Djava.net.preferIPv4Stack=true -Dorg.slf4j.simpleLogger.defaultLogLevel=warn";
+    private static final String BROKER_JVM_OPTIONS =
+            "-Xms1500m -Xmx1500m -XX:+AlwaysPreTouch -XX:G1HeapRegionSize=16m -XX:MaxGCPauseMillis=20";
+    private static final String STREAMS_JVM_OPTIONS = "-Xms2g -Xmx2g -Xmn1400m -XX:+AlwaysPreTouch"
+            + " -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:+UseCompactObjectHeaders";
+
+    private final Path directory;
+    private final String cpus;
+    private final List<Integer> ports = findFreePorts(2 * NODE_COUNT);
+    private final List<Process> processes = new ArrayList<>();
+
+    KafkaCluster(Path directory, String cpus) throws IOException {
+        this.directory = directory;
+        this.cpus = cpus;
+    }
+
+    /** Returns when each Streams instance has its partitions. */
+    void startProcesses(boolean fsync) throws IOException {
+        String clusterId = Uuid.randomUuid().toString();
+        for (int node = 0; node < NODE_COUNT; node++) {
+            String settings = Files.writeString(
+                            directory.resolve("broker-" + node + ".properties"), formatBrokerSettings(node, fsync))
+                    .toString();
+            Process format = startJava(
+                    "format-" + node, "-Xmx512m", "kafka.tools.StorageTool", "format", "-t", clusterId, "-c", settings);
+            if (format.onExit().join().exitValue() != 0) {
+                throw new IllegalStateException("formatting broker " + node + " failed; see " + directory);
+            }
+            processes.add(startJava("broker-" + node, BROKER_JVM_OPTIONS, "kafka.Kafka", settings));
+        }
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", getBootstrapServers()))) {
+            waitUntil(
+                    "all brokers are registered",
+                    () -> admin.describeCluster().nodes(),
+                    brokers -> brokers.size() == NODE_COUNT);
+            String retentionBytes = String.valueOf(INPUT_RETENTION_BYTES / PeerTraffic.PARTITION_COUNT);
+            NewTopic input = new NewTopic(INPUT_TOPIC, PeerTraffic.PARTITION_COUNT, (short) NODE_COUNT)
+                    .configs(Map.of("retention.bytes", retentionBytes));
+            NewTopic output = new NewTopic(OUTPUT_TOPIC, PeerTraffic.PARTITION_COUNT, (short) NODE_COUNT);
+            admin.createTopics(List.of(input, output))
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+            for (int node = 0; node < NODE_COUNT; node++) {
+                String stateDirectory = directory.resolve("state-" + node).toString();
+                processes.add(startJava(
+                        "streams-" + node,
+                        STREAMS_JVM_OPTIONS,
+                        StreamsInstance.class.getName(),
+                        getBootstrapServers(),
+                        stateDirectory));
+            }
+            waitUntil(
+                    "the Streams instances have equal assignments",
+                    () -> admin.describeConsumerGroups(List.of(StreamsInstance.APPLICATION_ID))
+                            .all(),
+                    groups -> groups.values().stream().allMatch(KafkaCluster::isBalanced));
+        }
+    }
+
+    String getBootstrapServers() {
+        return IntStream.range(0, NODE_COUNT).mapToObj(this::getAddress).collect(Collectors.joining(","));
+    }
+
+    double readCpuSeconds() {
+        return processes.stream()
+                .map(Process::toHandle)
+                .mapToDouble(Processes::readCpuSeconds)
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        Futures.joinAll(
+                processes.stream().map(process -> process.destroyForcibly().onExit()));
+    }
+
+    private <T> void waitUntil(String description, Supplier<KafkaFuture<T>> query, Predicate<T> condition) {
+        long deadlineMicros = RunClock.getMicros() + START_TIMEOUT_MICROS;
+        while (!query.get()
+                .toCompletionStage()
+                .handle((result, error) -> error == null && condition.test(result))
+                .toCompletableFuture()
+                .join()) {
+            if (RunClock.getMicros() > deadlineMicros) {
+                throw new IllegalStateException("timed out waiting until " + description + "; see " + directory);
+            }
+            RunClock.sleepFor(500 * RunClock.MILLISECOND);
+        }
+    }
+
+    /** Each stream thread is a member of the group, and there are as many as partitions. */
+    private static boolean isBalanced(ConsumerGroupDescription group) {
+        return group.groupState() == GroupState.STABLE
+                && group.members().stream()
+                        .allMatch(
+                                member -> member.assignment().topicPartitions().size() == 1);
+    }
+
+    private String formatBrokerSettings(int node, boolean fsync) {
+        String voters = IntStream.range(0, NODE_COUNT)
+                .mapToObj(voter -> voter + "@" + getAddress(NODE_COUNT + voter))
+                .collect(Collectors.joining(","));
+        String flushSettings = fsync
+                ? "log.flush.interval.messages=1\nnum.io.threads=8\nnum.replica.fetchers=2"
+                : "num.io.threads=4\nnum.replica.fetchers=1";
+        return """
+                node.id=%d
+                listeners=PLAINTEXT://%s,CONTROLLER://%s
+                controller.quorum.voters=%s
+                log.dirs=%s
+                %s
+                add.partitions.to.txn.retry.backoff.ms=2
+                controller.listener.names=CONTROLLER
+                log.initial.task.delay.ms=1000
+                log.retention.check.interval.ms=250
+                log.segment.bytes=33554432
+                log.segment.delete.delay.ms=250
+                min.insync.replicas=2
+                offsets.topic.num.partitions=3
+                process.roles=broker,controller
+                replica.fetch.max.bytes=8388608
+                replica.socket.receive.buffer.bytes=-1
+                socket.receive.buffer.bytes=-1
+                socket.send.buffer.bytes=-1
+                transaction.state.log.num.partitions=3
+                """.formatted(
+                        node,
+                        getAddress(node),
+                        getAddress(NODE_COUNT + node),
+                        voters,
+                        directory.resolve("broker-" + node),
+                        flushSettings);
+    }
+
+    private String getAddress(int portIndex) {
+        return "127.0.0.1:" + ports.get(portIndex);
+    }
+
+    private Process startJava(String name, String jvmOptions, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of("taskset", "-c", cpus, Processes.getJdkTool("java")));
+        Collections.addAll(command, (COMMON_JVM_OPTIONS + " " + jvmOptions).split(" "));
+        Collections.addAll(command, "-Djava.io.tmpdir=" + directory, "-cp", System.getProperty("java.class.path"));
+        Collections.addAll(command, arguments);
+        return NodeLauncher.createAttachedProcess(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(name + ".log").toFile())
+                .start();
+    }
+
+    private static List<Integer> findFreePorts(int count) throws IOException {
+        Set<Integer> freePorts = new LinkedHashSet<>();
+        while (freePorts.size() < count) {
+            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                freePorts.add(socket.getLocalPort());
+            }
+        }
+        return List.copyOf(freePorts);
+    }
+}
