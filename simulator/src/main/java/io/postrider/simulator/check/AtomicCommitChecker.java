@@ -15,6 +15,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class AtomicCommitChecker extends Checker {
     private final Map<GroupHistory, Long> lastMessageOffsets = new HashMap<>();
     private final Map<MailboxHistory, PendingEffects> pendingEffects = new LinkedHashMap<>();
+
+    private final Set<GroupHistory> skippedMigrations = new HashSet<>();
 
     /** The committed effects of one mailbox that have not happened yet. */
     private record PendingEffects(Set<SentMessage> sends, ArrayDeque<String> logTexts) {}
@@ -49,7 +52,9 @@ final class AtomicCommitChecker extends Checker {
                 invocation.mailbox().equals(group.mailbox.name)
                         && invocation.definition().name().equals(group.name),
                 () -> run + " was committed for " + group);
+        boolean isMigrationSkipped = skippedMigrations.remove(group);
         if (previous != null
+                && !isMigrationSkipped
                 && invocation.definition().code().hasHandler(Handler.REPLACE)
                 && invocation.handler() != Handler.REPLACE) {
             require(
@@ -86,7 +91,9 @@ final class AtomicCommitChecker extends Checker {
 
     @Override
     public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
-        if (letter.subject().startsWith("send ")) {
+        if (letter.subject().equals("migrateBriefcase")) {
+            skippedMigrations.add(mailbox.getGroup(letter.group()));
+        } else if (letter.subject().startsWith("send ")) {
             SentMessage message = history.identifyMessage(letter);
             // The acknowledgement may have been lost when the destination was deleted.
             boolean isInDoubt =

@@ -17,7 +17,6 @@ import java.util.BitSet;
 
 /** The first half of P1: an acknowledged message was synced on two machines, and no later state lacks it. */
 final class DurabilityChecker extends Checker {
-    private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
 
     private final Int2ObjectOpenHashMap<BitSet> syncedHostsByMessage = new Int2ObjectOpenHashMap<>();
 
@@ -29,7 +28,7 @@ final class DurabilityChecker extends Checker {
     @Override
     public void onDiskSynced(Host host, Slice content) {
         byte[] bytes = content.array();
-        int lastPosition = content.offset() + content.length() - TAG_BYTES;
+        int lastPosition = content.offset() + content.length() - SentMessage.TAG_BYTES;
         for (int position = content.offset(); position <= lastPosition; position++) {
             if (bytes[position] == (byte) SentMessage.MARKER
                     && LittleEndian.getLong(bytes, position) == SentMessage.MARKER) {

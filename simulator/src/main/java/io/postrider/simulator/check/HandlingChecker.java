@@ -79,7 +79,9 @@ final class HandlingChecker extends Checker {
         MailboxHistory mailbox = group.mailbox;
         long expectedOffset = retainedOffsets.getOrDefault(mailbox, (long) mailbox.events.size());
         require(
-                group.startOffset == expectedOffset,
+                group.startOffset <= expectedOffset
+                        && mailbox.events.subList((int) group.startOffset, (int) expectedOffset).stream()
+                                .allMatch(event -> event.message() == null),
                 () -> group + " starts at offset " + group.startOffset + ", expected " + expectedOffset);
         nextOffsets.put(group, (int) group.startOffset);
     }
@@ -145,9 +147,11 @@ final class HandlingChecker extends Checker {
     }
 
     @Override
-    public void onGroupRemoved(GroupHistory group, boolean forced) {
+    public void onGroupRemoved(GroupHistory group) {
         int offset = findDueOffset(group);
-        require(forced || offset < 0, () -> group + " was detached before " + describeEvent(group, offset));
+        require(
+                group.removedByForce || offset < 0,
+                () -> group + " was detached before " + describeEvent(group, offset));
         nextOffsets.remove(group);
     }
 

@@ -19,6 +19,10 @@ final class Inode {
         return size;
     }
 
+    Slice getContentIfSynced() {
+        return unsyncedWrites.isEmpty() ? new Slice(bytes, 0, size) : Slice.EMPTY;
+    }
+
     byte[] read(long position, int length) {
         return Arrays.copyOfRange(bytes, (int) Math.min(position, size), (int) Math.min(position + length, size));
     }

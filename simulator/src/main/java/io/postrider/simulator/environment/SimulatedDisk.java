@@ -45,8 +45,10 @@ public final class SimulatedDisk implements Disk {
         this.scheduler = scheduler;
     }
 
+    /** Reports the files without unsynced writes as synced, since a write that survived a power loss is durable. */
     public void setObserver(Observer observer) {
         this.observer = observer;
+        files.values().forEach(inode -> observer.onSynced(inode.getContentIfSynced()));
     }
 
     /** Returns the disk that the next process finds if only this process ends. */

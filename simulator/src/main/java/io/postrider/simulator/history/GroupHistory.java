@@ -18,6 +18,7 @@ public final class GroupHistory {
     public Group state;
 
     public boolean removed;
+    public boolean removedByForce;
 
     long version = -1;
 

@@ -32,7 +32,7 @@ public interface HistoryListener {
 
     default void onGroupAttached(GroupHistory group) {}
 
-    default void onGroupRemoved(GroupHistory group, boolean forced) {}
+    default void onGroupRemoved(GroupHistory group) {}
 
     /** The stored briefcase now descends from {@code run}, which is not yet among the runs of {@code group}. */
     default void onRunCommitted(GroupHistory group, Run run) {}

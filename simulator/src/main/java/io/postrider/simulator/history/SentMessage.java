@@ -12,6 +12,9 @@ public final class SentMessage {
     /** Precedes the id in a body. It is unlikely to occur by chance in a log segment. */
     public static final long MARKER = 0x9d3c_71e5_a4b8_c6f7L;
 
+    /** The size of the marker and the id. */
+    public static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
+
     public final int id;
     public final String mailbox;
     public final byte[] body;
@@ -46,10 +49,13 @@ public final class SentMessage {
         this.mailbox = mailbox;
         this.stream = stream;
         this.origin = origin;
-        byte[] content = new byte[paddingBytes + Long.BYTES + Integer.BYTES];
+        byte[] content = new byte[paddingBytes + 2 * TAG_BYTES];
         Arrays.fill(content, (byte) id);
-        LittleEndian.putLong(content, paddingBytes, MARKER);
-        LittleEndian.putInt(content, paddingBytes + Long.BYTES, id);
+        // The end of a log segment can split one tag, but not both.
+        for (int position = paddingBytes; position < content.length; position += TAG_BYTES) {
+            LittleEndian.putLong(content, position, MARKER);
+            LittleEndian.putInt(content, position + Long.BYTES, id);
+        }
         body = Values.encode(content);
     }
 

@@ -115,8 +115,8 @@ public final class ShadowShard implements ShardListener {
         GroupHistory group = recordRuns(removed);
         recordDiagnostics(removed.mailbox);
         group.removed = true;
-        boolean forced = currentOperation instanceof Operation.DetachGroup detach && detach.force();
-        history.publish(listener -> listener.onGroupRemoved(group, forced));
+        group.removedByForce = currentOperation instanceof Operation.DetachGroup detach && detach.force();
+        history.publish(listener -> listener.onGroupRemoved(group));
     }
 
     @Override

@@ -70,6 +70,7 @@ final class CallTracker {
         checked.cluster().getCoverage().count("call failure " + code);
         boolean isJustified = switch (code) {
             case MAILBOX_NOT_FOUND, NO_MATCH -> expected == null || expected.isDeletionStarted();
+            case INVALID_ARGUMENT -> String.valueOf(error.getMessage()).contains(RandomHandlers.COMPILE_ERROR);
             case VETOED -> checked.cluster().getHandlers().hasVetoed();
             default -> code.isRetryable() || expectedCodes.contains(code);
         };

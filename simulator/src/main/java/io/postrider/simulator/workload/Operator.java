@@ -137,13 +137,13 @@ final class Operator {
                 "detachGroup " + group,
                 selector,
                 client.detachGroup(Selector.of(selector), group, force),
-                results -> results.values().forEach(result -> checkDetachedGroup(result, force)),
+                results -> results.values().forEach(this::checkDetachedGroup),
                 ErrorCode.GROUP_NOT_FOUND,
                 ErrorCode.GROUP_SUSPENDED);
     }
 
-    private void checkDetachedGroup(DetachedGroup result, boolean force) {
-        require(force || result.unhandledCount() == 0, () -> "a detach without force left messages unhandled");
+    private void checkDetachedGroup(DetachedGroup result) {
+
         EncodedValue briefcase = result.briefcase();
         if (briefcase != null) {
             Run run = history.findProducer(briefcase);
@@ -152,6 +152,9 @@ final class Operator {
                     Property.P3,
                     group != null && group.removed && group.getLastRun() == run,
                     () -> "detachGroup returned the briefcase of " + run + ", which is not final");
+            require(
+                    group == null || group.removedByForce || result.unhandledCount() == 0,
+                    () -> "a detach without force left messages unhandled");
         }
     }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Handlers that draw their effects and failures anew in every run, so that no two runs of one event agree. */
 final class RandomHandlers implements HandlerBehavior {
+    static final String COMPILE_ERROR = "injected compile error";
+
     private static final List<String> TIMER_NAMES = List.of("heartbeat", "deadline");
 
     private final Scheduler scheduler;
@@ -103,7 +105,7 @@ final class RandomHandlers implements HandlerBehavior {
 
     @Override
     public @Nullable String findCompileError(NodeInfo node, GroupDefinition definition) {
-        return remainingFaults > 0 && scheduler.drawChance(faultProbability) ? "injected compile error" : null;
+        return remainingFaults > 0 && scheduler.drawChance(faultProbability) ? COMPILE_ERROR : null;
     }
 
     private static FailingStep identifyStep(Run run) {

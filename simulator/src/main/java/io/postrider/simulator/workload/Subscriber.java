@@ -24,6 +24,7 @@ final class Subscriber {
     private final String name;
     private @Nullable Subscription subscription;
     private @Nullable MailboxHistory source;
+    private @Nullable MailboxHistory expectedSource;
     private boolean busy;
 
     /** The first message of the next poll has at least this offset. */
@@ -50,6 +51,7 @@ final class Subscriber {
         }
         Scheduler scheduler = checked.cluster().getScheduler();
         if (subscription == null) {
+            expectedSource = checked.history().findConfirmedMailbox(mailbox);
             startCall("openSubscription", client.openSubscription(mailbox, name), this::onOpened);
         } else if (scheduler.drawChance(0.1)) {
             startCall("close", subscription.close(), _ -> subscription = null);
@@ -64,8 +66,14 @@ final class Subscriber {
 
     private <T> void startCall(String callName, CompletableFuture<T> future, Consumer<T> onSuccess) {
         busy = true;
-        // The final cleanup deletes subscriptions.
-        calls.trackCall(callName, mailbox, future, onSuccess, ErrorCode.SUBSCRIPTION_NOT_FOUND);
+        // An open subscription stays with its mailbox id, and the final cleanup deletes subscriptions.
+        boolean isSourceCurrent = expectedSource == checked.history().findConfirmedMailbox(mailbox);
+        calls.trackCall(
+                callName,
+                isSourceCurrent ? mailbox : "an earlier " + mailbox,
+                future,
+                onSuccess,
+                ErrorCode.SUBSCRIPTION_NOT_FOUND);
         calls.runAfterCompletion(future, () -> {
             busy = false;
             subscription = future.isCompletedExceptionally() ? null : subscription;
