@@ -81,6 +81,11 @@ public final class Channel {
         }
     }
 
+    /** Reads the memory that {@link #deliverMessage} needs. The result has no meaning. */
+    long prefetchState() {
+        return channel == null ? 0 : deliveredBytes + channel.getMailboxId() + channel.getBufferedBytes();
+    }
+
     void deliverMessage(byte[] body, int offset, int length) {
         deliveredBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
         openChannel().send(body, offset, length);

@@ -20,8 +20,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class HandoffQueue {
     static final int CHANNEL_LIMIT_BYTES = 4 << 20;
-    private static final int SEGMENT_BYTES = 256 << 10;
-    private static final int MAX_SPARE_SEGMENTS = 8;
+    private static final int SEGMENT_BYTES = 64 << 10;
+    private static final int MAX_SPARE_SEGMENTS = 64;
+    /** Lets batches leave and acknowledgements arrive while the channels just filled are still in the CPU cache. */
+    private static final int SEGMENTS_PER_TASK = 2;
+
     private static final long POLL_INTERVAL_MICROS = 500;
 
     private final EventLoop loop;
@@ -51,8 +54,11 @@ final class HandoffQueue {
                 return false;
             }
             Segment segment = segments.peekLast();
-            if (segment == null || segment.bytes.getSize() >= SEGMENT_BYTES) {
-                segment = spareSegments.isEmpty() ? new Segment() : spareSegments.removeLast();
+            int recordBytes = Integer.BYTES + length;
+            if (segment == null || recordBytes > SEGMENT_BYTES - segment.bytes.getSize()) {
+                segment = spareSegments.isEmpty() || recordBytes > SEGMENT_BYTES
+                        ? new Segment(Math.max(recordBytes, SEGMENT_BYTES))
+                        : spareSegments.removeLast();
                 segments.addLast(segment);
             }
             segment.addMessage(channel, body, offset, length);
@@ -88,22 +94,27 @@ final class HandoffQueue {
         return true;
     }
 
-    /** Passes all messages accepted so far to their channels, and returns whether there were any. Runs on the loop. */
-    boolean drainSegments() {
-        List<Segment> drained;
+    /** Passes all messages accepted so far to their channels. Runs on the loop. */
+    void drainSegments() {
+        drainSegments(Integer.MAX_VALUE);
+    }
+
+    private int drainSegments(int maxCount) {
+        List<Segment> drained = new ArrayList<>();
         synchronized (lock) {
-            drained = List.copyOf(segments);
-            segments.clear();
+            while (drained.size() < maxCount && !segments.isEmpty()) {
+                drained.add(segments.removeFirst());
+            }
         }
         for (Segment segment : drained) {
             segment.deliverMessages();
             synchronized (lock) {
-                if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length <= 2 * SEGMENT_BYTES) {
+                if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length == SEGMENT_BYTES) {
                     spareSegments.addLast(segment);
                 }
             }
         }
-        return !drained.isEmpty();
+        return drained.size();
     }
 
     /** Frees space and wakes blocked producers, once for all acknowledgements of a loop iteration. Runs on the loop. */
@@ -136,7 +147,12 @@ final class HandoffQueue {
     }
 
     private void pollSegments() {
-        if (!drainSegments()) {
+        int drainedCount = drainSegments(SEGMENTS_PER_TASK);
+        if (drainedCount == SEGMENTS_PER_TASK) {
+            loop.execute(this::pollSegments);
+            return;
+        }
+        if (drainedCount == 0) {
             synchronized (lock) {
                 if (segments.isEmpty()) {
                     drainScheduled = false;
@@ -148,8 +164,15 @@ final class HandoffQueue {
     }
 
     private static final class Segment {
-        private final ByteWriter bytes = new ByteWriter(4096);
+        private final ByteWriter bytes;
         private final List<Channel> channels = new ArrayList<>();
+
+        @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.
+        private long prefetchResult;
+
+        Segment(int capacity) {
+            bytes = new ByteWriter(capacity);
+        }
 
         void addMessage(Channel channel, byte[] body, int offset, int length) {
             int position = bytes.reserve(Integer.BYTES + length);
@@ -158,7 +181,17 @@ final class HandoffQueue {
             channels.add(channel);
         }
 
+        /** In this short loop the cache misses of different channels overlap; during delivery each would stall alone. */
+        private void prefetchChannels() {
+            long total = 0;
+            for (int index = 0; index < channels.size(); index++) {
+                total += channels.get(index).prefetchState();
+            }
+            prefetchResult = total;
+        }
+
         void deliverMessages() {
+            prefetchChannels();
             byte[] array = bytes.getArray();
             int position = 0;
             for (Channel channel : channels) {

@@ -87,7 +87,7 @@ final class MessageBuffer {
     /** Recycles small buffers, so that an idle channel holds none and a busy one allocates none. */
     static final class Pool {
         private static final int MAX_POOLED_CAPACITY = 1024;
-        private static final int MAX_BUFFER_COUNT = 8192;
+        private static final int MAX_BUFFER_COUNT = 1 << 15;
 
         private final ArrayDeque<MessageBuffer> buffers = new ArrayDeque<>();
 
