@@ -3,12 +3,15 @@ package io.postrider.protocol.client;
 import static io.postrider.protocol.routing.ModelCluster.getDataShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.ModelCluster;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +119,34 @@ class ClusterClientTest {
 
         DataRequest.Execute request = (DataRequest.Execute) cluster.requests.getLast();
         assertThat(request.groups().getFirst().items().getFirst().mailboxId()).isEqualTo(mailboxId);
+    }
+
+    @Test
+    void retriesMoveWithNewRequestIdsUntilItReachesTheTarget() {
+        var mailbox = cluster.shards.createMailbox("box", getDataShard(0));
+        List<Topology.NodeEntry> nodes =
+                cluster.loop.awaitResult(client.getTopology()).getNodes();
+        OperationResult atTarget =
+                new OperationResult.Located(mailbox.location, nodes.get(1).info());
+        OperationResult failedOver =
+                new OperationResult.Located(mailbox.location, nodes.get(2).info());
+        mailbox.moveResults.addAll(
+                List.of(new Failure(ErrorCode.MOVE_ABORTED, "stalled"), failedOver, atTarget, atTarget));
+
+        for (int callCount = 0; callCount < 2; callCount++) {
+            assertThat(cluster.loop.awaitResult(client.moveMailbox(Selector.of("box"), Target.ofSite("site-1"))))
+                    .isEqualTo(Map.of("box", atTarget));
+        }
+
+        assertThat(cluster.requests)
+                .filteredOn(DataRequest.Execute.class::isInstance)
+                .map(request -> ((DataRequest.Execute) request)
+                        .groups()
+                        .getFirst()
+                        .items()
+                        .getFirst())
+                .map(item -> item.requestId().sequence())
+                .containsExactly(1L, 2L, 3L, 4L);
     }
 
     private static List<MailboxSpec> listSpecs(int count, Target target) {

@@ -18,6 +18,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class ModelShards {
         public final Map<String, List<Integer>> valuesBySender = new HashMap<>();
         public final Map<Integer, SenderIdentity> channels = new HashMap<>();
         public MailboxLocation location;
+        /** The results of the next move operations. */
+        public final ArrayDeque<OperationResult> moveResults = new ArrayDeque<>();
+
         public boolean full;
         private final Map<Integer, MailboxLocation> hints = new HashMap<>();
         private MailboxLocation directoryLocation;
@@ -163,6 +167,7 @@ public final class ModelShards {
             }
             case Operation.Locate _ ->
                 new OperationResult.Located(mailbox.location, new NodeInfo(1, "", 0, 1, "", "", ""));
+            case Operation.Move _ -> mailbox.moveResults.remove();
             default -> OperationResult.COMPLETED;
         };
     }

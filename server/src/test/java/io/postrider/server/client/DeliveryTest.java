@@ -8,6 +8,7 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.GroupSpec;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,6 +33,15 @@ class DeliveryTest extends ClientFixture {
             }
             """);
 
+    private static final GroupSpec FAILOVER_OBSERVER = PostriderClient.defineGroup("observer", """
+            {
+              createBriefcase: () => ({ lastExpiration: new Date(0), beforeFailover: null }),
+              onAttach(ctx) { ctx.setTimer('tick', 20, { repeat: true }); },
+              onTimer(name, ctx) { ctx.briefcase.lastExpiration = new Date(ctx.nowMs); },
+              onFailover(ctx) { ctx.briefcase.beforeFailover ??= ctx.briefcase.lastExpiration; },
+            }
+            """);
+
     private final AtomicBoolean stopped = new AtomicBoolean();
     private final Map<String, Integer> expectedDigests = new ConcurrentHashMap<>();
 
@@ -52,7 +62,7 @@ class DeliveryTest extends ClientFixture {
 
     @Test
     void keepsOrderAndOffsetsWhileOwnerIsFrozen() {
-        createMailbox(mailbox, DIGEST);
+        createMailbox(mailbox, DIGEST, FAILOVER_OBSERVER);
         createMailbox(getChild("retained"));
         sendMessages(getChild("retained"), 1, 2);
         List<Long> offsets = readOffsets();
@@ -62,7 +72,12 @@ class DeliveryTest extends ClientFixture {
         runUnderLoad(() -> {
             cluster.pauseMachine(0);
             try {
+                Instant pausedAt = Instant.now();
                 assertThat(describeMailbox(mailbox).node().site()).isNotEqualTo("site-0");
+                Map<?, ?> observed = (Map<?, ?>) awaitBriefcase(mailbox, "observer");
+                assertThat((Instant) observed.get("beforeFailover"))
+                        .as("onFailover precedes overdue timers")
+                        .isBeforeOrEqualTo(pausedAt);
                 assertThat(readOffsets()).isEqualTo(offsets);
             } finally {
                 cluster.resumeMachine(0);

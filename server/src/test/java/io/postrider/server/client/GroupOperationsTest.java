@@ -9,6 +9,8 @@ import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LogLine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -146,6 +148,24 @@ class GroupOperationsTest extends ClientFixture {
         assertThat(client.getStatus().join().reasons()).anyMatch(reason -> reason.contains("dead letter"));
         assertThat(client.deleteDeadLetters(selector).join()).isEqualTo(1);
         assertThat(client.listDeadLetters(selector).join()).isEmpty();
+    }
+
+    @Test
+    void timedOutRunIsRolledBackAndBecomesDeadLetter() {
+        GroupCode code = defineGroup("looping", """
+                {
+                  createBriefcase: () => [],
+                  onMessage(message, ctx) {
+                    ctx.briefcase.push(message.body);
+                    while (message.body === 'loop');
+                  },
+                }
+                """).code();
+        createMailbox(mailbox, new GroupSpec("looping", code, null, GroupSpec.ErrorPolicy.DEAD_LETTER, 400));
+        sendMessages(mailbox, 1, "loop", 3);
+
+        assertThat(awaitBriefcase(mailbox, "looping")).isEqualTo(List.of(1, 3));
+        assertThat(client.deleteDeadLetters(selector).join()).isEqualTo(1);
     }
 
     @Test

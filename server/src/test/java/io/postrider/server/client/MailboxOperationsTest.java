@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -133,6 +134,25 @@ class MailboxOperationsTest extends ClientFixture {
                     .isEqualTo(located.node());
         }
         assertThat(describeMailbox(mailbox).location().epoch()).isEqualTo(Collections.max(nodesByEpoch.keySet()));
+    }
+
+    @Test
+    void acceptedMoveFinishesAfterClientDisconnects() throws InterruptedException {
+        String source = "{ onMessage() { for (const endMs = Date.now() + 1000; Date.now() < endMs; ); } }";
+        createMailbox(mailbox, PostriderClient.defineGroup("slow", source));
+        PostriderClient other = connectClient();
+        sendMessages(mailbox, 1);
+        CompletableFuture<?> move = other.moveMailbox(selector, getSite(1));
+        while (!move.isDone() && describeMailbox(mailbox).movePhase() == null) {
+            Thread.sleep(1);
+        }
+
+        other.abort();
+
+        for (int pollCount = 0; !describeMailbox(mailbox).node().site().equals("site-1"); pollCount++) {
+            assertThat(pollCount).isLessThan(6000);
+            Thread.sleep(10);
+        }
     }
 
     @Test
