@@ -247,7 +247,9 @@ final class ShardReplica implements ConsensusListener {
     @Override
     public Message.Health getHealth() {
         return new Message.Health(
-                applier.getAppliedIndex(), log.isRecovering(), context.store().isDiskFull());
+                applier.getAppliedIndex(),
+                !log.isDurablyRecovered(),
+                context.store().isDiskFull());
     }
 
     @Override

@@ -22,6 +22,7 @@ public final class ShardLog {
     private @Nullable SnapshotInfo snapshot;
     private long durableIndex;
     private long resetBatchNumber;
+    private long recoveredBatchNumber;
     private long notifiedBatchNumber;
     private long retainedIndex;
     private Runnable durabilityListener = () -> {};
@@ -92,6 +93,12 @@ public final class ShardLog {
         isRecovering = false;
         lostIndex = 0;
         saveState();
+        recoveredBatchNumber = store.getWriter().getLastBatchNumber();
+    }
+
+    /** Returns whether a restart of the process would find the recovery finished. */
+    public boolean isDurablyRecovered() {
+        return !isRecovering && recoveredBatchNumber <= store.getWriter().getDurableBatchCount();
     }
 
     public long getCommitIndex() {
