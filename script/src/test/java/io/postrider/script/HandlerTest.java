@@ -110,6 +110,7 @@ class HandlerTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             throw new Error('sensor offline')                    | Error: sensor offline
+            for (let i = 0; ; i++) if (i > 1e6) message.a.b      | TypeError
             throw 'plain text'                                   | plain text
             message.body.missing.field                           | TypeError
             ctx.send(7, {})                                      | mailbox is 7; expected a string

@@ -2,9 +2,9 @@ package io.postrider.script.js;
 
 import com.oracle.truffle.api.TruffleStackTrace;
 import com.oracle.truffle.api.TruffleStackTraceElement;
+import com.oracle.truffle.api.nodes.Node;
 import com.oracle.truffle.api.nodes.RootNode;
 import com.oracle.truffle.api.source.SourceSection;
-import com.oracle.truffle.js.runtime.GraalJSException;
 import io.postrider.script.worker.RunStoppedError;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,32 +21,23 @@ final class JsStackTraces {
         List<String> frames = new ArrayList<>();
         Throwable origin =
                 failure instanceof RunStoppedError ? Objects.requireNonNullElse(failure.getCause(), failure) : failure;
-        if (origin instanceof GraalJSException exception) {
-            for (GraalJSException.JSStackTraceElement frame : exception.getJSStackTrace()) {
-                if (DefinitionSource.FILE_NAME.equals(String.valueOf(frame.getFileName()))) {
-                    frames.add(formatFrame(
-                            frame.getFunctionName().toString(), sourceMap.formatLocation(frame.getLineNumber())));
-                }
+        List<TruffleStackTraceElement> elements =
+                Objects.requireNonNullElse(TruffleStackTrace.getStackTrace(origin), List.of());
+        // The function that contains a compiled loop has two frames, and only the loop's has a location.
+        RootNode loopOwner = null;
+        for (int index = 0; index < elements.size() && frames.size() < MAX_FRAME_COUNT; index++) {
+            RootNode root = elements.get(index).getTarget().getRootNode();
+            Node location = Objects.requireNonNullElse(elements.get(index).getLocation(), root);
+            SourceSection section = location.getEncapsulatingSourceSection();
+            if (root != loopOwner
+                    && section != null
+                    && section.getSource().getName().equals(DefinitionSource.FILE_NAME)) {
+                frames.add(formatFrame(
+                        location.getRootNode().getName(), sourceMap.formatLocation(section.getStartLine())));
             }
-        }
-        if (frames.isEmpty()) {
-            addTruffleFrames(origin, sourceMap, frames);
+            loopOwner = location.getRootNode() == root ? null : location.getRootNode();
         }
         return String.join("\n", frames);
-    }
-
-    /** Errors from outside JavaScript, such as OutOfMemoryError, carry only Truffle's frames. */
-    private static void addTruffleFrames(Throwable failure, SourceMap sourceMap, List<String> frames) {
-        List<TruffleStackTraceElement> elements = TruffleStackTrace.getStackTrace(failure);
-        for (int index = 0; elements != null && index < elements.size() && frames.size() < MAX_FRAME_COUNT; index++) {
-            RootNode root = elements.get(index).getTarget().getRootNode();
-            SourceSection section = Objects.requireNonNullElse(
-                            elements.get(index).getLocation(), root)
-                    .getEncapsulatingSourceSection();
-            if (section != null && section.getSource().getName().equals(DefinitionSource.FILE_NAME)) {
-                frames.add(formatFrame(root.getName(), sourceMap.formatLocation(section.getStartLine())));
-            }
-        }
     }
 
     private static String formatFrame(@Nullable String functionName, String location) {

@@ -22,8 +22,11 @@ final class HeapMeter {
 
     private HeapMeter() {}
 
-    /** Returns the heap usage after the latest collection. */
-    static long getRetainedBytes() {
+    /**
+     * Returns the heap usage after the latest collection. A concurrent cycle cannot collect what is allocated while it runs,
+     * so that amount is estimated from {@code allocatedBytesPerMs} and left out.
+     */
+    static long getRetainedBytes(long allocatedBytesPerMs) {
         long retainedBytes = 0;
         long latestEndTime = -1;
         for (GarbageCollectorMXBean collector : COLLECTORS) {
@@ -36,7 +39,9 @@ final class HeapMeter {
                         .sum();
                 // The beans for the pauses of a concurrent collector report no usage.
                 if (usedBytes > 0) {
-                    retainedBytes = usedBytes;
+                    boolean isConcurrent = collector.getName().endsWith("Cycles");
+                    retainedBytes = Math.max(
+                            0, usedBytes - (isConcurrent ? allocatedBytesPerMs * (collection.getDuration() + 1) : 0));
                     latestEndTime = collection.getEndTime();
                 }
             }

@@ -22,7 +22,7 @@ final class LongRun {
     private final long runId;
     private final long threadId;
     private final long startAllocatedBytes;
-    private long minRetainedBytes = HeapMeter.getRetainedBytes();
+    private long minRetainedBytes = HeapMeter.getRetainedBytes(0);
     private long lastCpuNs;
     private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
     private long elapsedNs;
@@ -78,8 +78,9 @@ final class LongRun {
         if (allocatedBytes <= limitBytes) {
             return null;
         }
-        long retainedBytes = HeapMeter.getRetainedBytes();
-        minRetainedBytes = Math.min(minRetainedBytes, retainedBytes);
+        long retainedBytes =
+                HeapMeter.getRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
+        minRetainedBytes = Math.min(minRetainedBytes, HeapMeter.getRetainedBytes(0));
         long growthBytes = Math.min(allocatedBytes, retainedBytes - minRetainedBytes);
         return growthBytes <= limitBytes
                 ? null
