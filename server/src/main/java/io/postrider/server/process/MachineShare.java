@@ -28,7 +28,11 @@ public record MachineShare(int coreCount, long memoryBytes) {
     List<String> createJvmOptions(List<String> overrides) {
         // The rest is for message pages, socket buffers, compiled code, the page cache and other programs.
         long heapMib = Math.clamp((memoryBytes >> 20) * 3 / 8, MIN_HEAP_MIB, MAX_HEAP_MIB);
-        List<String> options = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + coreCount));
+        List<String> options =
+                new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + coreCount, "-XX:+UseCompactObjectHeaders"));
+        if (System.getProperty("os.name").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
             options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + Math.min(heapMib / 4, 1024) + "m"));
         }

@@ -35,7 +35,8 @@ class NodeSetupTest {
         assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of())).contains("-Xmx768m", "-XX:+UseSerialGC");
         assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of())).contains("-Xmx3072m", "-XX:+UseG1GC");
         assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC")))
-                .containsExactly("-XX:ActiveProcessorCount=8", "-Xmx64m", "-XX:+UseZGC");
+                .filteredOn(option -> option.matches("-Xm.*|.*GC.*"))
+                .containsExactly("-Xmx64m", "-XX:+UseZGC");
     }
 
     @Test
