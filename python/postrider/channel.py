@@ -78,6 +78,10 @@ class SendQueue:
             if channel.buffered_bytes <= remaining_bytes:
                 body_count = len(channel.bodies)
                 remaining_bytes -= channel.buffered_bytes + _ITEM_OVERHEAD_BYTES
+            elif runs:
+                # A large run travels alone, so that a refusal of its request fails no other channel.
+                self.channels.appendleft(channel)
+                break
             else:
                 body_count = 0
                 while remaining_bytes > 0:

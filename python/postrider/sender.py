@@ -1,5 +1,6 @@
 """A named sender that batches, retries and keeps each message until it is acknowledged."""
 
+import atexit
 import json
 import threading
 import time
@@ -33,6 +34,7 @@ class Sender:
         self._is_closed = False
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
+        atexit.register(self.close)
 
     def send(self, mailbox: str, body: Any) -> None:
         """Buffers a copy of `body`. Blocks only while the buffer of `mailbox` is full."""
@@ -64,7 +66,8 @@ class Sender:
             return channel.last_sequence
 
     def close(self) -> None:
-        """Flushes and stops the threads."""
+        """Flushes and stops the threads. It also runs when the interpreter exits."""
+        atexit.unregister(self.close)
         try:
             self.flush()
         finally:

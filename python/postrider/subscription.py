@@ -1,6 +1,7 @@
 """A durable cursor on a mailbox."""
 
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,6 +9,9 @@ from .connection import ATTEMPT_TIMEOUT_MS, ConnectionPool
 from .values import decode_value
 
 _MAX_WAIT_MS = 5000
+# Prefetching pages of few, large messages measured slower.
+_MIN_PREFETCH_MESSAGE_COUNT = 100
+_MESSAGES_PATH = "/v1/subscriptions/messages"
 
 
 @dataclass(slots=True)
@@ -29,14 +33,15 @@ class Subscription:
         result = pool.call_with_retry("POST", "/v1/subscriptions", {"mailbox": mailbox, "name": name})
         self._key = {"mailbox": mailbox, "name": name, "mailboxId": result["mailboxId"]}
         self._next_offset: int = result["nextOffset"]
+        self._executor = ThreadPoolExecutor(1, "postrider-prefetch")
+        self._next_page: Future[Any] | None = None
 
     def poll(self, timeout_seconds: float = 1) -> list[Message]:
         """Returns the messages after those already returned, or an empty list after `timeout_seconds`."""
         deadline = time.monotonic() + timeout_seconds
         while True:
             wait_ms = int(max(0, min(_MAX_WAIT_MS, 1000 * (deadline - time.monotonic()))))
-            query = {"fromOffset": self._next_offset, "waitMs": wait_ms, "timeoutMs": wait_ms + ATTEMPT_TIMEOUT_MS}
-            result = self._pool.call_with_retry("GET", "/v1/subscriptions/messages", self._key | query)
+            result = self._fetch_page(wait_ms)
             messages = [
                 Message(
                     item["offset"], item["sender"], item["sequence"], item["acceptedAtMs"], decode_value(item["body"])
@@ -54,3 +59,16 @@ class Subscription:
     def delete(self) -> None:
         """Deletes the subscription, so that the mailbox no longer retains messages for it."""
         self._pool.call_with_retry("DELETE", "/v1/subscriptions", self._key)
+
+    def _fetch_page(self, wait_ms: int) -> Any:
+        prefetch, self._next_page = self._next_page, None
+        if prefetch and prefetch.exception() is None and prefetch.result()["messages"]:
+            page = prefetch.result()
+        else:
+            query = {"fromOffset": self._next_offset, "waitMs": wait_ms, "timeoutMs": wait_ms + ATTEMPT_TIMEOUT_MS}
+            page = self._pool.call_with_retry("GET", _MESSAGES_PATH, self._key | query)
+        if len(page["messages"]) >= _MIN_PREFETCH_MESSAGE_COUNT:
+            # The node converts the next page while the caller processes this one.
+            next_query = self._key | {"fromOffset": page["nextOffset"]}
+            self._next_page = self._executor.submit(self._pool.call_once, "GET", _MESSAGES_PATH, next_query)
+        return page

@@ -56,14 +56,15 @@ class ClusterTest(ClientTestCase):
         sender = self.client.open_sender("mixed")
         sender.send("python/missing", 1)
         sender.send("python/mixed", 1)
-        self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND", sender.flush)
-        self.assertEqual(sender.get_last_sequence("python/mixed"), 1)
+        self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND", sender.close)
+        with self.client.open_sender("mixed") as sender:
+            self.assertEqual(sender.get_last_sequence("python/mixed"), 1)
 
     def test_messages_before_an_oversized_one_are_saved(self) -> None:
-        sender = self.client.open_sender("oversized")
-        for body in [1, 2, "x" * (4 << 20), 4]:
-            sender.send("python/mixed", body)
-        self.assertRaisesRegex(postrider.PostriderError, "LIMIT_EXCEEDED.*maxMessageBytes", sender.close)
+        with self.assertRaisesRegex(postrider.PostriderError, "LIMIT_EXCEEDED.*maxMessageBytes"):
+            with self.client.open_sender("oversized") as sender:
+                for body in [1, 2, "x" * (4 << 20), 4]:
+                    sender.send("python/mixed", body)
         with self.client.open_sender("oversized") as sender:
             self.assertEqual(sender.get_last_sequence("python/mixed"), 2)
 

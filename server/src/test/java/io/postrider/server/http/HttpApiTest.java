@@ -1,0 +1,173 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.server.http.TestCluster.Result;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(TestCluster.Resolver.class)
+class HttpApiTest {
+    private final TestCluster cluster;
+
+    HttpApiTest(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void retriesOnAnyNodeSaveEachMessageOnce() throws Exception {
+        cluster.client.createMailbox("http/é", Target.ofSite("site-0")).join();
+        String channel = openChannel("http/é").readField("/channel").asText();
+        assertThat(sendBodies(0, channel, 1, "1, 2").text()).isEqualTo("{\"lastSequence\":2}");
+        cluster.client
+                .moveMailbox(Selector.of("http/é"), Target.ofSite("site-1"))
+                .join();
+        assertThat(sendBodies(1, channel, 1, "1, 2").text()).isEqualTo("{\"lastSequence\":2}");
+        assertThat(sendBodies(2, channel, 2, "2, 3").text()).isEqualTo("{\"lastSequence\":3}");
+        assertError(sendBodies(0, channel, 5, "5"), 409, "SEQUENCE_GAP", "\"lastSequence\":3");
+
+        String key = "?mailbox=http/%C3%A9&name=reader";
+        assertThat(callAsDevice("POST /v1/subscriptions" + key, "").status()).isEqualTo(200);
+        Result page = callAsDevice("GET /v1/subscriptions/messages" + key + "&waitMs=20000", "");
+        assertThat(page.readField("/messages").findValuesAsText("body")).containsExactly("1", "2", "3");
+        callAsDevice(
+                "POST /v1/subscriptions/acknowledgements" + key + "&offset=" + page.readField("/messages/2/offset"),
+                "");
+        assertThat(callAsDevice("GET /v1/subscriptions/messages" + key, "").readField("/messages"))
+                .isEmpty();
+        callAsDevice("DELETE /v1/subscriptions" + key, "");
+        assertError(callAsDevice("GET /v1/subscriptions/messages" + key, ""), 404, "SUBSCRIPTION_NOT_FOUND");
+    }
+
+    @Test
+    void reopeningFencesAndRecreatingExpiresAChannel() throws Exception {
+        cluster.client.createMailbox("http/fence").join();
+        String first = openChannel("http/fence").readField("/channel").asText();
+        sendBodies(0, first, 1, "1");
+        Result second = openChannel("http/fence");
+        assertThat(second.readField("/lastSequence").asInt()).isEqualTo(1);
+        assertError(sendBodies(1, first, 2, "2"), 409, "SENDER_FENCED");
+
+        cluster.client.deleteMailbox(Selector.of("http/fence"), true).join();
+        cluster.client.createMailbox("http/fence").join();
+        assertError(sendBodies(1, second.readField("/channel").asText(), 2, "2"), 410, "SENDER_EXPIRED");
+    }
+
+    @Test
+    void invalidRequestsAreRefusedByNameAndSaveNothing() throws Exception {
+        cluster.client.createMailbox("http/invalid").join();
+        String channel = openChannel("http/invalid").readField("/channel").asText();
+        assertError(openChannel("http/missing"), 404, "MAILBOX_NOT_FOUND");
+        assertError(callAsDevice("POST /v1/messages", "{\"channel\": "), 400, "invalid JSON");
+        assertError(callAsDevice("POST /v1/channels", "{\"sender\": \"a\"}"), 400, "mailbox is required");
+        assertError(sendBodies(0, channel.substring(1), 1, "1"), 400, "channel is not a handle");
+        assertError(sendBodies(0, channel, 0, "1"), 400, "firstSequence is '0'");
+        assertError(sendBodies(0, channel, 1, "1, {\"$bytes\": 7}"), 400, "bodies[1]");
+        assertError(sendBodies(0, channel, 1, "[".repeat(65) + "]".repeat(65)), 413, "maxNestingDepth");
+        assertError(sendBodies(0, channel, 1, "1, \"" + "x".repeat(4 << 20) + "\""), 413, "maxMessageBytes");
+        assertError(sendBodies(0, channel, 1, " ".repeat(20 << 20)), 413, "maxRequestBytes");
+        assertError(callAsDevice("GET /v1/messages", ""), 405, "POST");
+        assertError(callAsDevice("GET /v2", ""), 404, "unknown path");
+        assertThat(openChannel("http/invalid").readField("/lastSequence").asInt())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "POST /v1/senders, DEVICE",
+        "POST /v1/channels, DEVICE",
+        "POST /v1/messages, DEVICE",
+        "POST /v1/subscriptions, DEVICE",
+        "DELETE /v1/subscriptions, DEVICE",
+        "GET /v1/subscriptions/messages, DEVICE",
+        "POST /v1/subscriptions/acknowledgements, DEVICE",
+        "GET /v1/briefcase, OPERATOR",
+        "GET /v1/monitor-token, OPERATOR",
+        "GET /v1/mailbox, MONITOR",
+        "GET /v1/mailboxes, MONITOR",
+        "GET /v1/status, MONITOR",
+        "GET /metrics, MONITOR"
+    })
+    void endpointIsDocumentedAndNeedsItsToken(String requestLine, String role) throws Exception {
+        assertThat(cluster.sendRequest(0, "", "GET /openapi.yaml", "").text())
+                .contains(requestLine.split(" ", 2)[1] + ":");
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+            assertError(cluster.sendRequest(nodeIndex, "", requestLine, ""), 401, "UNAUTHORIZED");
+            assertError(cluster.sendRequest(nodeIndex, "0".repeat(64), requestLine, ""), 401, "UNAUTHORIZED");
+        }
+        assertThat(callAsDevice(requestLine, "").status() == 403).isEqualTo(!role.equals("DEVICE"));
+        assertThat(cluster.sendRequest(0, cluster.file.deriveMonitorToken(), requestLine, "")
+                                .status()
+                        == 403)
+                .isEqualTo(!role.equals("MONITOR"));
+        assertThat(cluster.sendRequest(0, cluster.file.token(), requestLine, "").status())
+                .isIn(200, 400);
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                cluster.local.listNodes().getFirst().port())) {
+            String requests = "GET /dashboard.css HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\nnot http\r\n\r\n";
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 401", "HTTP/1.1 400");
+        }
+    }
+
+    @Test
+    void httpsCertificateVerifiesAgainstTheClusterFile() throws Exception {
+        Path certificate = Files.writeString(cluster.directory.resolve("certificate.pem"), cluster.file.certificate());
+        String url = cluster.getUrl(0).replace("http:", "https:") + "/healthz";
+        assertThat(Programs.runProgram(
+                        new ProcessBuilder(
+                                "curl", "-sS", "--noproxy", "127.0.0.1", "--cacert", certificate.toString(), url),
+                        ""))
+                .isEqualTo("{\"serving\":true}");
+    }
+
+    @Test
+    void metricsPassPromtool() throws Exception {
+        String metrics =
+                cluster.sendRequest(0, cluster.file.token(), "GET /metrics", "").text();
+        assertThat(metrics)
+                .containsPattern("postrider_replicas [1-9]")
+                .contains("postrider_accepted_messages_total{shard=");
+        assertThat(Programs.runProgram(new ProcessBuilder("promtool", "check", "metrics"), metrics))
+                .isEmpty();
+    }
+
+    private Result callAsDevice(String requestLine, String body) throws Exception {
+        return cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, body);
+    }
+
+    /** Sends the body as an editor on Windows saves it. */
+    private Result openChannel(String mailbox) throws Exception {
+        return callAsDevice(
+                "POST /v1/channels", "\uFEFF{\"sender\": \"rig\",\r\n\"mailbox\": \"" + mailbox + "\"}\r\n");
+    }
+
+    private Result sendBodies(int nodeIndex, String channel, long firstSequence, String bodies) throws Exception {
+        String body = "{\"channel\": \"%s\", \"firstSequence\": %s, \"bodies\": [%s]}"
+                .formatted(channel, firstSequence, bodies);
+        return cluster.sendRequest(nodeIndex, cluster.file.deriveToken(Role.DEVICE), "POST /v1/messages", body);
+    }
+
+    private static void assertError(Result result, int expectedStatus, String... expectedTexts) {
+        assertThat(result.text()).contains(expectedTexts);
+        assertThat(result.status()).isEqualTo(expectedStatus);
+    }
+}

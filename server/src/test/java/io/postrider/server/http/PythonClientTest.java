@@ -1,0 +1,95 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Target;
+import io.postrider.server.local.LocalNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Runs the tests in {@code python/tests} with the device role. */
+@ExtendWith(TestCluster.Resolver.class)
+class PythonClientTest {
+    private final TestCluster cluster;
+
+    PythonClientTest(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void packageTestsPass() throws Exception {
+        createMailboxes("python/values", "python/reboot", "python/mixed");
+        assertThat(Programs.runProgram(createRunner("test_values", "test_cluster.ClusterTest"), ""))
+                .endsWith("OK\n");
+    }
+
+    @Test
+    void orderHoldsThroughMovesAndACrash() throws Exception {
+        createMailboxes("python/fault/0", "python/fault/1", "python/fault/2");
+        Process python =
+                Programs.startProgram(createRunner("test_cluster.FaultTest").redirectErrorStream(true));
+        try (BufferedReader output = python.inputReader(StandardCharsets.UTF_8)) {
+            for (int siteIndex = 0; siteIndex < 3; siteIndex++) {
+                waitForRound(output);
+                cluster.client
+                        .moveMailbox(Selector.of("python/fault/*"), Target.ofSite("site-" + siteIndex))
+                        .join();
+            }
+            // The killed machine both owns the mailboxes and serves Python's requests.
+            LocalNode gateway = waitForRound(output);
+            cluster.client
+                    .moveMailbox(Selector.of("python/fault/*"), Target.ofMachine(gateway.machine()))
+                    .join();
+            cluster.local.killMachine(gateway.machineIndex());
+            try {
+                waitForRound(output);
+                assertThat(waitForRound(output)).isNotEqualTo(gateway);
+                python.getOutputStream().close();
+                assertThat(output.readAllAsString()).endsWith("OK\n");
+            } finally {
+                cluster.local.restartMachine(gateway.machineIndex());
+                cluster.local.waitUntilServing();
+            }
+        } finally {
+            python.destroyForcibly();
+        }
+    }
+
+    /** After each verified round, Python prints the URL that it uses. */
+    private LocalNode waitForRound(BufferedReader output) throws IOException {
+        String line;
+        do {
+            line = String.valueOf(output.readLine());
+            if (!line.startsWith("http://")) {
+                throw new AssertionError(line + "\n" + output.readAllAsString());
+            }
+        } while (output.ready());
+        String url = line;
+        return cluster.local.listNodes().stream()
+                .filter(node -> url.endsWith(node.getAddress()))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void createMailboxes(String... names) {
+        Arrays.stream(names).map(cluster.client::createMailbox).toList().forEach(CompletableFuture::join);
+    }
+
+    private ProcessBuilder createRunner(String... testNames) {
+        ProcessBuilder builder = new ProcessBuilder("python3", "-B", "-m", "unittest")
+                .directory(Path.of("../python/tests").toFile());
+        builder.command().addAll(List.of(testNames));
+        builder.environment().put("PYTHONPATH", "..");
+        builder.environment()
+                .put("POSTRIDER_CLUSTER", cluster.local.getDeviceFile().toString());
+        return builder;
+    }
+}
