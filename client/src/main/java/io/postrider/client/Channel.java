@@ -6,6 +6,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.sending.SendChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Channel {
     private static final Logger LOGGER = LoggerFactory.getLogger(Channel.class);
+    private static final AtomicLongFieldUpdater<Channel> RELEASED_BYTES =
+            AtomicLongFieldUpdater.newUpdater(Channel.class, "releasedBytes");
 
     private final Sender sender;
     private final String mailbox;
@@ -83,7 +86,7 @@ public final class Channel {
 
     /** Reads the memory that {@link #deliverMessage} needs. The result has no meaning. */
     long prefetchState() {
-        return channel == null ? 0 : deliveredBytes + channel.getMailboxId() + channel.getBufferedBytes();
+        return channel == null ? 0 : deliveredBytes + channel.prefetchState();
     }
 
     void deliverMessage(byte[] body, int offset, int length) {
@@ -142,7 +145,8 @@ public final class Channel {
     private void releaseBytes() {
         long total = deliveredBytes - (channel == null || failure != null ? 0 : channel.getBufferedBytes());
         sender.queue.releaseBytes(total - releasedBytes);
-        releasedBytes = total;
+        // No fence per acknowledgement: the queue publishes the release under its lock.
+        RELEASED_BYTES.lazySet(this, total);
     }
 
     private void failChannel(PostriderException exception) {

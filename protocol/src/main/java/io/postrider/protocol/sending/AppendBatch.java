@@ -59,13 +59,16 @@ final class AppendBatch {
         }
     }
 
-    void deliverResponse(Response response) {
+    void deliverResponse(SendContext context, Response response) {
         boolean retransmitted = Objects.requireNonNull(call).isRetransmitted();
         Int2ObjectOpenHashMap<DataResponse.RunRefusal> refusals = new Int2ObjectOpenHashMap<>(0);
         if (!(response instanceof Failure)) {
             ((DataResponse.Appended) response).refusals().forEach(refusal -> refusals.put(refusal.runIndex(), refusal));
         }
         for (int index = 0; index < runCount; index++) {
+            if (index % SendContext.PREFETCH_COUNT == 0) {
+                context.prefetchChannels(Arrays.asList(channels).subList(index, runCount));
+            }
             SendChannel channel = channels[index];
             DataResponse.RunRefusal refusal = refusals.isEmpty() ? null : refusals.get(index);
             long inDoubtSequence = retransmitted ? lastSequences[index] : 0;

@@ -2,11 +2,13 @@ package io.postrider.protocol.sending;
 
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The unacknowledged messages of one channel in their wire layout: first those that were sent, then the others. */
 final class MessageBuffer {
     private static final int INITIAL_CAPACITY = 256;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private byte[] array = new byte[INITIAL_CAPACITY];
     private int startPosition;
@@ -29,6 +31,12 @@ final class MessageBuffer {
 
     int getSentCount() {
         return sentCount;
+    }
+
+    /** Reads the first cache lines of the content. The result has no meaning. */
+    int prefetchContent() {
+        int position = Math.min(startPosition + sentBytes, array.length - 2 * CACHE_LINE_BYTES);
+        return array[position] + array[position + CACHE_LINE_BYTES] + array[position + 2 * CACHE_LINE_BYTES - 1];
     }
 
     void addMessage(byte[] body, int offset, int length) {
@@ -89,10 +97,24 @@ final class MessageBuffer {
         private static final int MAX_POOLED_CAPACITY = 1024;
         private static final int MAX_BUFFER_COUNT = 1 << 15;
 
-        private final ArrayDeque<MessageBuffer> buffers = new ArrayDeque<>();
+        private final List<MessageBuffer> buffers = new ArrayList<>();
+        private int acquiredCount;
+
+        @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.
+        private int prefetchResult;
 
         MessageBuffer acquireBuffer() {
-            return buffers.isEmpty() ? new MessageBuffer() : buffers.removeLast();
+            if (buffers.isEmpty()) {
+                return new MessageBuffer();
+            }
+            if (++acquiredCount % SendContext.PREFETCH_COUNT == 0) {
+                for (int index = Math.max(0, buffers.size() - SendContext.PREFETCH_COUNT);
+                        index < buffers.size();
+                        index++) {
+                    prefetchResult += buffers.get(index).prefetchContent();
+                }
+            }
+            return buffers.removeLast();
         }
 
         void releaseBuffer(MessageBuffer buffer) {

@@ -151,6 +151,11 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         return executeOperation(new Operation.CloseChannel(channelId), (_, _) -> onClosed.run());
     }
 
+    /** Reads the memory that the next step needs; see {@link SendContext#PREFETCH_COUNT}. The result has no meaning. */
+    public long prefetchState() {
+        return getMailboxId() + (buffer == null ? 0 : buffer.prefetchContent()) + (stallReason == null ? attempt : 0);
+    }
+
     boolean isQueuedAt(int shardId) {
         return queuedShardId == shardId;
     }

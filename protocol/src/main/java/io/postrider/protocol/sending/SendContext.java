@@ -13,12 +13,19 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** What all senders and channels of one event loop share. */
 public final class SendContext {
+    /** The objects that one short loop reads ahead. Their cache misses overlap, where in use each would stall alone. */
+    static final int PREFETCH_COUNT = 64;
+
+    /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
+    long prefetchResult;
+
     final EventLoop loop;
     final ShardCaller shards;
     final Locator locator;
@@ -52,6 +59,13 @@ public final class SendContext {
             shardSenders.put(shardId, sender);
         }
         return sender;
+    }
+
+    void prefetchChannels(Iterable<SendChannel> channels) {
+        Iterator<SendChannel> iterator = channels.iterator();
+        for (int count = 0; count < PREFETCH_COUNT && iterator.hasNext(); count++) {
+            prefetchResult += iterator.next().prefetchState();
+        }
     }
 
     /** Returns an empty writer whose content is valid until the next call. */

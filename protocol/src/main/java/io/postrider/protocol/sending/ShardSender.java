@@ -138,7 +138,10 @@ final class ShardSender {
         ByteWriter writer = context.resetBatchWriter();
         AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
         int messageCount = 0;
-        while (!readyChannels.isEmpty() && writer.getSize() < FULL_BATCH_BYTES) {
+        for (int index = 0; !readyChannels.isEmpty() && writer.getSize() < FULL_BATCH_BYTES; index++) {
+            if (index % SendContext.PREFETCH_COUNT == 0) {
+                context.prefetchChannels(readyChannels);
+            }
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
                 messageCount += channel.writeRun(writer, batch, MAX_RUN_BYTES);
@@ -160,7 +163,7 @@ final class ShardSender {
                     Math.min(context.loop.getNanoTime() - sentAtNs, BATCHES_PER_ROUND_TRIP * MAX_INTERVAL_NS);
             smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / 8;
             releaseBatch(batch);
-            batch.deliverResponse(response);
+            batch.deliverResponse(context, response);
         }));
     }
 
