@@ -42,6 +42,13 @@
       </resource>
     </resources>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Tests must not connect to the developer's own cluster. -->
+          <excludedEnvironmentVariables>POSTRIDER_CLUSTER</excludedEnvironmentVariables>
+        </configuration>
+      </plugin>
       <!-- bin/postrider turns these jars into lib/. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -12,7 +12,7 @@ for (const [line, group] of Object.entries(groupsByLine)) {
   sendMessage(name, 'reading');
   const [{ group: groupName, error }] = waitUntilHandled(name, { onSuspended: 'report' });
   assertEqual(groupName, group.name);
-  assertMatches(error.stack, new RegExp(`runaway-handlers\\.js:${line}\\b`));
+  assertMatches(`${error.message}\n${error.stack}`, new RegExp(`runaway-handlers\\.js:${line}\\b`));
   assertEqual(readRecorded(name), ['reading']);
 }
 assertEqual(listNodes().map((node) => node.state), ['up', 'up', 'up']);

@@ -1,6 +1,7 @@
 // Constructs the JavaScript values that the host cannot construct through the polyglot API.
 ({
-  createFunction: (name, implementation) => ({ [name]: (...values) => implementation(...values) })[name],
+  createFunction: (name, implementation) =>
+    Object.defineProperty(Function.prototype.bind.call(implementation), 'name', { value: name }),
 
   createObject: (keys = [], values = []) => Object.fromEntries(keys.map((key, index) => [key, values[index]])),
 

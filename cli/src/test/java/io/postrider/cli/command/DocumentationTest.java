@@ -47,7 +47,7 @@ class DocumentationTest {
                         .requireSuccess());
             }
         }
-        assertThat(output).contains(listBlocks(page, "text"));
+        listBlocks(page, "text").forEach(expected -> assertThat(output).contains(expected));
     }
 
     private static List<String> listBlocks(String page, String language) {
