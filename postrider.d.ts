@@ -98,10 +98,9 @@ declare function sendMessage(mailbox: string, body: unknown, options?: CallOptio
 
 /**
  * Opens a pipelined sender.
- * A named sender fences the earlier instance of its name and continues its numbering. `site` is where planMoves
- * considers the traffic to originate.
+ * A named sender fences the earlier instance of its name and continues its numbering.
  */
-declare function openSender(name?: string | null, options?: { site?: string } & CallOptions): Sender;
+declare function openSender(nameOrOptions?: string | SenderOptions | null, options?: SenderOptions): Sender;
 
 /**
  * Opens a durable cursor for reading a mailbox's messages.
@@ -186,7 +185,7 @@ declare function help(topic?: string | Function): void;
 /** The command-line arguments after the script's file name. */
 declare const args: string[];
 
-/** `warn` and `error` print to standard error, the others to standard output. */
+/** `warn`, `error` and `assert` print to standard error, the others to standard output. */
 declare const console: {
   log(...values: unknown[]): void;
   info(...values: unknown[]): void;
@@ -331,6 +330,12 @@ interface ControllerRequest {
   to: Required<Target>;
 }
 
+/** A sender's `timeoutMs` also applies to its send, flush and close. */
+interface SenderOptions extends CallOptions {
+  /** The site to which planMoves attributes the sender's traffic. */
+  site?: string;
+}
+
 /** The result of openSender. Each mailbox has its own buffer and sequence numbers. */
 interface Sender {
   /** Blocks only while the mailbox's buffer is full. */
@@ -348,7 +353,7 @@ interface Sender {
 /** The result of openSubscription. The mailbox retains each message until it is acknowledged. */
 interface Subscription {
   /** Returns the next messages, or an empty array after `timeoutMs` (default: 5,000). */
-  poll(options?: { timeoutMs?: number }): Message[];
+  poll(options?: { timeoutMs?: number } | number): Message[];
   /** Cumulative and inclusive. */
   acknowledge(offset: number): void;
   /** Keeps the cursor. */

@@ -33,13 +33,14 @@ assertEqual(moveMailbox('boxes/*', { machine: 'machine-0' }).map((result) => res
 assertEqual(moveMailboxes([]), []);
 assertThrows(() => moveMailbox('boxes/1', { site: 'site-9' }), 'NO_LIVE_NODE', /site-9/);
 
-const remoteSender = openSender(null, { site: 'site-1' });
+const remoteSender = openSender({ site: 'site-1' });
 for (let index = 0; index < 10; index++) remoteSender.send('boxes/2', index);
 remoteSender.close();
 assertEqual(planMoves('boxes/*'), [{ name: 'boxes/2', site: 'site-1' }]);
 
 // A selector that matches nothing throws, except in listMailboxes or with allowEmpty.
 assertEqual(listMailboxes('bxoes/*'), []);
+assertEqual(moveMailbox('bxoes/0', { site: 'site-0' }, { allowEmpty: true }), null);
 assertEqual(getBriefcases('bxoes/*', recorder, { allowEmpty: true }), {});
 assertThrows(() => getBriefcases('bxoes/*', recorder), 'NO_MATCH', /bxoes/);
 assertThrows(() => waitUntilHandled([]), 'NO_MATCH');

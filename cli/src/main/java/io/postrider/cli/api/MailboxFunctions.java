@@ -14,6 +14,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.script.js.ScriptBridge;
 import java.util.List;
 import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The script functions that create, describe, move and delete mailboxes. */
 final class MailboxFunctions {
@@ -102,13 +103,15 @@ final class MailboxFunctions {
                 controller == null ? null : bridge.defineController(controller));
     }
 
-    private static Object moveMailbox(Call call) {
+    private static @Nullable Object moveMailbox(Call call) {
         Options members = call.getOptions(1, "site", "machine", "node");
         Target target = readMoveTarget(members);
         Options options = call.getValue(2).isNull() ? members : call.getOptions(2);
         List<Object> locations = Views.describeLocations(
                 call.runOperation(options, client -> client.moveMailbox(call.getSelector(), target)));
-        return call.hasBulkSelector() ? locations : locations.getFirst();
+        return call.hasBulkSelector()
+                ? locations
+                : locations.stream().findFirst().orElse(null);
     }
 
     private static Object moveMailboxes(Call call) {

@@ -29,9 +29,10 @@ final class SenderFunctions {
     }
 
     private static Value openSender(Call call) {
-        Options options = call.getOptions(1, "site");
+        boolean hasName = call.getValue(0).isString();
+        Options options = call.getOptions(hasName || call.getValue(0).isNull() ? 1 : 0, "site");
         SenderOptions senderOptions = new SenderOptions(
-                call.getValue(0).isNull() ? null : call.getString(0, "name"),
+                hasName ? call.getString(0, "name") : null,
                 Objects.requireNonNullElse(options.findString("site"), ""),
                 options.getCallOptions().timeoutMs());
         return createObject(

@@ -25,7 +25,9 @@ final class SubscriptionFunctions {
     private static Value createObject(ControlRuntime runtime, Subscription subscription) {
         Namespace methods = new Namespace(runtime);
         methods.defineFunction("poll", call -> {
-            int timeoutMs = call.getOptions(0).getNonNegativeInt("timeoutMs", DEFAULT_POLL_TIMEOUT_MS);
+            int timeoutMs = call.getValue(0).isNumber()
+                    ? Arguments.readNonNegativeInt(call.getValue(0), "timeoutMs")
+                    : call.getOptions(0).getNonNegativeInt("timeoutMs", DEFAULT_POLL_TIMEOUT_MS);
             return call.awaitResult(subscription.poll(timeoutMs)).stream()
                     .map(Views::describeMessage)
                     .toList();

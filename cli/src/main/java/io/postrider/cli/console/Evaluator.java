@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Evaluator {
     private static final Pattern AWAIT = Pattern.compile("\\bawait\\b");
     private static final Pattern DECLARATION = Pattern.compile("(?:const|let|var)\\s+([^=]+)=(.*)", Pattern.DOTALL);
+    /** The parser does not classify an open template literal, comment or try statement as incomplete. */
+    private static final List<String> TERMINATORS = List.of("", "`", "*/", "finally {}");
+
     private static final String INTERRUPTED_MESSAGE = "Interrupted. A cancelled call may have taken effect.";
 
     /**
@@ -35,18 +38,18 @@ final class Evaluator {
 
     /** Returns whether further lines could make {@code input} valid. */
     boolean isIncomplete(String input) {
-        boolean isIncomplete = false;
-        for (Interpretation interpretation : listInterpretations(input)) {
-            PolyglotException error = findSyntaxError(interpretation.code());
-            if (error == null) {
-                return false;
-            }
-            isIncomplete |= error.isIncompleteSource() && !interpretation.isAsync();
+        if (listInterpretations(input).stream().anyMatch(candidate -> findSyntaxError(candidate.code()) == null)) {
+            return false;
         }
-        PolyglotException error = findSyntaxError(AWAIT.matcher(input).replaceAll(""));
-        return error != null
-                && (error.isIncompleteSource()
-                        || (isIncomplete && input.stripLeading().startsWith("{")));
+        for (Interpretation candidate : listInterpretations(AWAIT.matcher(input).replaceAll(""))) {
+            for (String terminator : TERMINATORS) {
+                PolyglotException error = findSyntaxError(candidate.code() + "\n" + terminator);
+                if (error == null ? !terminator.isEmpty() : error.isIncompleteSource()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns false if {@code input} asks to leave the console. */

@@ -108,8 +108,8 @@ public final class ScriptValues {
             members.put("unknown", bulk.getUnknown().keySet());
             members.put("errors", errors);
         }
-        Value error =
-                support.invokeMember("createError", functionName + ": " + failure.getMessage(), convertTree(members));
+        String prefix = failure.getMessage().startsWith(functionName) ? "" : functionName + ": ";
+        Value error = support.invokeMember("createError", prefix + failure.getMessage(), convertTree(members));
         if (failure instanceof BulkException bulk
                 && List.of("detachGroup", "getBriefcases").contains(functionName)) {
             error.putMember("briefcases", convertBriefcases(bulk.getPartialResults()));

@@ -54,7 +54,7 @@ class ConsoleTest {
     }
 
     @Test
-    void terminalHasCompletionHistoryProgressAndInterrupts() throws Exception {
+    void terminalHasCompletionHistoryAndInterrupts() throws Exception {
         assumeTrue(new ProcessBuilder("sh", "-c", "command -v tmux").start().waitFor() == 0, "tmux is not installed");
         cluster.getClient().createMailbox("ovens/north").join();
         Path historyFile = directory.resolve("history");

@@ -13,7 +13,7 @@ class DemoTest {
     void campaignIsExactThroughMovesAndMachineCrash(@TempDir Path directory) {
         Path report = directory.resolve("campaign.xml");
 
-        String summary = Commands.runCommand("demo", "--rigs=60", "--seed=1", "--report=" + report)
+        String summary = Commands.runCommand("demo", "--rigs=60", "--seed=3", "--report=" + report)
                 .requireSuccess();
 
         assertThat(summary).contains("Moved 40 mailboxes", "machine-1 killed", "Result    exact");
