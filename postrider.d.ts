@@ -167,7 +167,7 @@ declare function writeJUnitReport(path: string, cases: Iterable<TestCase>): void
 
 /**
  * Reads a UTF-8 file.
- * A byte order mark is dropped and CRLF becomes LF.
+ * A byte order mark is dropped and all line endings become LF.
  */
 declare function readTextFile(path: string): string;
 

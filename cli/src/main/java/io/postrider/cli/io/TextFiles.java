@@ -14,10 +14,10 @@ import java.util.Objects;
 public final class TextFiles {
     private TextFiles() {}
 
-    /** Returns the text without a byte order mark and with LF for each CRLF. */
+    /** Returns the text without a byte order mark and with LF line endings. */
     public static String readText(Path path) {
         try {
-            return removeByteOrderMark(Files.readString(path)).replace("\r\n", "\n");
+            return removeByteOrderMark(Files.readString(path)).replaceAll("\r\n?", "\n");
         } catch (CharacterCodingException exception) {
             throw new UncheckedIOException(path + " is not valid UTF-8; save it with that encoding", exception);
         } catch (NoSuchFileException exception) {

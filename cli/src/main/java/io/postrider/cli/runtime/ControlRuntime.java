@@ -132,6 +132,12 @@ public final class ControlRuntime implements AutoCloseable {
         for (String name : List.of("log", "info", "debug", "dir")) {
             console.defineProcedure(name, call -> printLine(output.out(), call.getArguments()));
         }
+        console.defineProcedure("assert", call -> {
+            String failure = formatValues("formatAssertion", call.getArguments().toArray());
+            if (!failure.isEmpty()) {
+                output.err().println(failure);
+            }
+        });
         for (String name : List.of("warn", "error")) {
             console.defineProcedure(name, call -> printLine(output.err(), call.getArguments()));
         }

@@ -96,6 +96,8 @@
     return [text, ...remaining.map(formatText)].join(' ');
   }
 
+  const formatAssertion = (condition, ...values) => (condition ? '' : `Assertion failed: ${formatLine(...values)}`);
+
   function formatCell(value) {
     if (value === undefined) return '';
     const text = typeof value === 'string' ? escapeText(value) : inspectValue(value).replace(/\n\s*/g, ' ');
@@ -141,5 +143,5 @@
     return `${formatStack(error)}\n  ${inspectValue({ code, retryable, outcome })}`;
   }
 
-  return { formatLine, formatResult, formatTable, formatUncaught };
+  return { formatAssertion, formatLine, formatResult, formatTable, formatUncaught };
 })();
