@@ -12,5 +12,5 @@ mkdir -p "$staging_directory/$name/"{bin,python} target
 cp bin/postrider bin/find-jdk.sh "$staging_directory/$name/bin"
 cp -R python/postrider python/pyproject.toml "$staging_directory/$name/python"
 cp -R lib docs examples postrider.d.ts LICENSE ./*.md packaging/postrider.service "$staging_directory/$name"
-tar -C "$staging_directory" --exclude __pycache__ -cf - "$name" | gzip -1 >"target/$name.tar.gz"
+tar -C "$staging_directory" --exclude __pycache__ --exclude cli.jsa -cf - "$name" | gzip -1 >"target/$name.tar.gz"
 echo "$PWD/target/$name.tar.gz"

@@ -57,7 +57,8 @@ public final class InitCommand implements Runnable {
                 .writeRoleFiles(outputDirectory);
         spec.commandLine()
                 .getErr()
-                .println("Wrote node.json, operator.json and device.json to " + outputDirectory
+                .println("Wrote node.json, operator.json and device.json to "
+                        + outputDirectory.toAbsolutePath().normalize()
                         + ". Copy node.json to each machine and run there:\n"
                         + "  postrider node --cluster node.json --bind 0.0.0.0 --data-dir DIRECTORY");
     }

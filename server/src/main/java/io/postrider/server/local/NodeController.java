@@ -45,7 +45,8 @@ final class NodeController {
     }
 
     synchronized Optional<ProcessHandle> findProcess() {
-        if (child != null && child.isAlive()) {
+        // Process.isAlive lags until the JDK's reaper thread has run.
+        if (child != null && !hasExited(child.toHandle())) {
             return Optional.of(child.toHandle());
         }
         String pid = readText(pidFile).strip();
@@ -101,15 +102,19 @@ final class NodeController {
 
     /** Waits until the process has released its port and its lock, and returns false at {@code deadlineNanos}. */
     static boolean waitForExit(ProcessHandle process, long deadlineNanos) {
-        // A process that nobody reaps stays alive for ProcessHandle, as a zombie with one thread.
-        Path status = Path.of("/proc", Long.toString(process.pid()), "status");
-        while (process.isAlive() && !readText(status).matches("(?s).*State:\tZ.*Threads:\t1\n.*")) {
+        while (!hasExited(process)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 return false;
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
         }
         return true;
+    }
+
+    /** A process that nobody has reaped stays alive for {@link ProcessHandle}, as a zombie with one thread. */
+    private static boolean hasExited(ProcessHandle process) {
+        String status = readText(Path.of("/proc", Long.toString(process.pid()), "status"));
+        return status.matches("(?s).*State:\t[XZ].*Threads:\t[01]\n.*") || !process.isAlive();
     }
 
     private static String readText(Path path) {
