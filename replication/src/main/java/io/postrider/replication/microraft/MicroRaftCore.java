@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Consensus by MicroRaft 0.9, with the corrections that journal/raft-library.md lists. */
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes are read from the node's state after each task.
 public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
-    /** {@code -Dpostrider.raft=pipelined} selects the other core while the two are compared. */
+    /** {@code -Dpostrider.raft=microraft} selects this core while the two are compared. */
     public static final boolean IS_SELECTED =
-            System.getProperty("postrider.raft", "microraft").equals("microraft");
+            System.getProperty("postrider.raft", "pipelined").equals("microraft");
 
     private static final int MAX_PENDING_ENTRY_COUNT = 8192;
 

@@ -1,0 +1,47 @@
+# Segment store
+
+## Problem
+
+Every acknowledgement waits for an fsync, a node takes up to 250 MB/s of entries, and most of its 20 replicas are
+nearly idle. Earlier measurements on these machines gave 0.25 ms for a 64 KiB write and `fdatasync` in a preallocated
+file, and 0.8 to 1.9 ms in a growing one. `docs/storage-format.md` describes the result.
+
+## Decisions
+
+These were reasoned from the figures above, not compared by measurement, unless a figure is given.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Files per shard or per loop | One log per event loop, so one `fdatasync` serves all its shards | A log per shard: 20 preallocated files and fsyncs |
+| Where term and vote live | In the log, repeated at the start of each segment | A file per shard: a rename and two more fsyncs per vote, and a second file that can disagree with the log |
+| Telling a torn tail from corruption | Not attempted. The watermark detects a short tail after a process restart, and after a reboot the restart rule asks the peers anyway. A gap shows at the next segment's checkpoint. | A second, synced commit mark per batch |
+| Recycling | The header holds the order and a salt, so reuse needs no rename and no directory fsync | Sequence numbers in file names |
+| Partial last block | Pad each batch to 4 KiB | Rewriting the block, which exposes acknowledged data to a torn write |
+| Entries up to 256 MiB | The proposer splits them into 512 KiB entries, and the applier joins them | Fragmenting frames, which needs its own retransmission and still blocks the log thread with one huge write |
+| Snapshot transfer | The follower pulls byte ranges and verifies the file | The leader pushes chunks, which needs transfer state on both sides |
+| Retained messages | Part of the snapshot, with a threshold that grows with it | Snapshots that pin segments: one suspended group would pin the traffic of every shard on the loop |
+
+Padding has a cost at low rates: a batch with one small entry takes 4 KiB. The snapshot trigger therefore counts the
+segment space that a shard pins, not only its own bytes.
+
+## What the tests found
+
+- Finished snapshot files stayed open, on both the writing and the downloading side. The open-file check failed 187 of
+  the first 200 seeds.
+- A node that was removed and added again could apply its own removal while it caught up. After a crash the store then
+  held a tombstone with a snapshot and entries that nothing would delete (1 of 1,000 seeds).
+- Segments were released only on the 300 ms tick, so disk use followed the write rate as well as the threshold. They
+  are now also released after each snapshot.
+- Watermarks of deleted directories stayed in tmpfs: about 300 files after half an hour of test runs. Each now has a
+  link to its directory, and a starting node deletes those whose link dangles.
+- A shard without a quorum cannot snapshot its uncommitted entries, which would pin every later segment. They are
+  copied forward, all into one segment, because a checkpoint between the copies would make the replay drop the first.
+
+Jazzer ran 1,732,117 frames and 7,085 segments (60 s each) without a finding. The segment target is slow because it
+uses real files.
+
+## Open
+
+- A follower whose own disk is filled by a backlog has no room for the snapshot that would free it. It stays behind
+  until space is added; the shard continues on the other two.
+- Start-up reads and verifies all live segments, and then reads the unapplied entries again.

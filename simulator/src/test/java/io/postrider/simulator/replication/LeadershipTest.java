@@ -1,0 +1,87 @@
+package io.postrider.simulator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.replication.api.ReplicationSettings;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Failover, transfer and commit latency in simulated time. The first node leads at the start. */
+class LeadershipTest {
+    private final ReplicaCluster cluster = new ReplicaCluster(1, 1, ReplicationSettings.TINY);
+    private final ReplicaNode first = cluster.nodes.get(0);
+
+    @Test
+    void killedLeaderIsReplacedWithoutTimeout() {
+        first.kill();
+        assertThat(cluster.tryCommitEntry(0, 200)).isTrue();
+    }
+
+    @Test
+    void frozenLeaderIsReplacedAndConfirmsNoRead() {
+        first.process.pause();
+        assertThat(cluster.tryCommitEntry(0, 1700)).isTrue();
+        first.shards.get(0).checkLinearizableRead();
+        cluster.waitForConvergence();
+    }
+
+    @Test
+    void shortPausesAndIsolatedFollowerCauseNoElection() {
+        for (ReplicaNode node : cluster.nodes) {
+            node.process.pause();
+            cluster.scheduler.runFor(node == first ? 850 : 10_000);
+            cluster.waitForConvergence();
+        }
+        cluster.nodes.forEach(node -> node.process.pause());
+        cluster.scheduler.runFor(10_000);
+        cluster.waitForConvergence();
+        cluster.network.isolateHost(cluster.nodes.get(1).machine);
+        cluster.scheduler.runFor(10_000);
+        cluster.waitForConvergence();
+        assertThat(cluster.histories.getFirst().getElectionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void leaderWithStalledDiskIsReplaced() {
+        first.disk.limitFreeBytes(0);
+        cluster.proposeEntry(0, 30_000, null);
+        assertThat(cluster.tryCommitEntry(0, 15_000)).isTrue();
+        assertThat(first.shards.get(0).isLeader()).isFalse();
+    }
+
+    @Test
+    void transferAppliesEarlierProposalsWithTheirAttachments() {
+        boolean[] isApplied = {false};
+        cluster.proposeEntry(0, 10_000, () -> isApplied[0] = true);
+        assertThat(cluster.waitForLeader(0).transferLeadership(3)).isTrue();
+        cluster.scheduler.runFor(20);
+        assertThat(isApplied[0]).isTrue();
+        assertThat(cluster.nodes.get(2).shards.get(0).isLeader()).isTrue();
+    }
+
+    @Test
+    void commitTakesOneRoundTripUnderSteadyLoad() {
+        cluster.network.addFilter((_, _, _, _, delivery) -> {
+            cluster.scheduler.scheduleMs(20, delivery);
+            return false;
+        });
+        List<Long> latenciesMs = new ArrayList<>();
+        for (int count = 0; count < 200; count++) {
+            long startMs = cluster.scheduler.getNowMs();
+            cluster.proposeEntry(0, 100, () -> latenciesMs.add(cluster.scheduler.getNowMs() - startMs));
+            cluster.scheduler.runFor(3);
+        }
+        cluster.scheduler.runFor(100);
+        assertThat(latenciesMs).hasSize(200).allMatch(latencyMs -> latencyMs >= 40 && latencyMs < 45);
+    }
+
+    @Test
+    void failedTransferAppendsDeferredProposals() {
+        cluster.nodes.get(2).cutPower();
+        assertThat(cluster.waitForLeader(0).transferLeadership(3)).isTrue();
+        boolean[] isApplied = {false};
+        cluster.proposeEntry(0, 100, () -> isApplied[0] = true);
+        assertThat(cluster.scheduler.runUntil(() -> isApplied[0], 2000)).isTrue();
+    }
+}
