@@ -71,6 +71,7 @@ final class HandlerScheduler {
     void removeGroup(Group group) {
         rollBack(group);
         group.removed = true;
+        dispatch.request();
     }
 
     /** Returns whether so many messages wait for a first turn that clients must be slowed. */

@@ -53,7 +53,7 @@ public final class Simulation {
         }
         RandomFaults faults = new RandomFaults(cluster);
         RandomWorkload workload = new RandomWorkload(checked);
-        double faultProbability = scheduler.drawElement(List.of(0.02, 0.05, 0.05, 0.1));
+        double faultProbability = scheduler.drawElement(List.of(0.03, 0.06, 0.12, 0.25));
         workload.runActions(() -> {
             if (scheduler.drawChance(faultProbability)) {
                 faults.injectRandomFault();

@@ -1,5 +1,6 @@
 package io.postrider.simulator.workload;
 
+import java.util.ArrayList;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.DetachedGroup;
@@ -35,6 +36,9 @@ final class Operator {
     private final History history;
     private final CallTracker calls;
 
+/** A create may return as soon as another call has reserved the name, so its result is checked at the end. */
+private final List<Runnable> finalChecks = new ArrayList<>();
+
     Operator(CheckedCluster checked, CallTracker calls) {
         this.checked = checked;
         this.calls = calls;
@@ -52,9 +56,8 @@ final class Operator {
                 "createMailbox",
                 spec.name(),
                 client.createMailbox(spec),
-                _ -> require(
-                        existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
-                        () -> "createMailbox returned, but no mailbox " + spec.name() + " existed"));
+                _ -> finalChecks.add(() -> require(existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
+                        () -> "createMailbox returned, but no mailbox " + spec.name() + " existed")));
     }
 
     private long countIncarnations(String name) {
@@ -234,7 +237,7 @@ final class Operator {
     }
 
     /** Compares the directory with the mailboxes that exist. Nothing else may be in progress. */
-    void checkDirectory() {
+    void checkDirectory() { finalChecks.forEach(Runnable::run);
         List<MailboxLocation> expected = history.mailboxes.values().stream()
                 .filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
                 .sorted(Comparator.comparing(mailbox -> mailbox.name))

@@ -22,7 +22,7 @@ record Profile(
                 IntStream.range(0, scheduler.getRandom().nextInt(1, 6))
                         .mapToObj(index -> "box/" + index)
                         .toList(),
-                (int) scheduler.drawLogUniform(40, 200),
+                (int) scheduler.drawLogUniform(20, 160),
                 scheduler.drawLogUniform(200_000, 2_000_000),
                 scheduler.drawElement(List.of(16, 200, 200, 3000)),
                 scheduler.drawChance(0.5),

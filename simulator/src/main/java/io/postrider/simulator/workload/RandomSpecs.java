@@ -14,7 +14,7 @@ public final class RandomSpecs {
     private RandomSpecs() {}
 
     public static ClusterSpec drawClusterSpec(Scheduler scheduler) {
-        int machineCount = scheduler.drawElement(List.of(3, 3, 3, 4, 4, 5, 5, 6));
+        int machineCount = scheduler.drawElement(List.of(3, 3, 3, 3, 3, 4, 4, 4, 5, 6));
         NodeSettings settings = new NodeSettings(
                 drawShardSettings(scheduler),
                 drawReplicationSettings(scheduler),
@@ -22,7 +22,7 @@ public final class RandomSpecs {
                 scheduler.drawElement(List.of(0, 500, 2000)));
         return new ClusterSpec(
                         machineCount,
-                        machineCount <= 4 && scheduler.drawChance(0.15) ? 2 : 1,
+                        machineCount <= 4 && scheduler.drawChance(0.1) ? 2 : 1,
                         scheduler.drawChance(0.25) ? 2 : 1,
                         scheduler.getRandom().nextInt(1, 4),
                         Limits.DEFAULT,

@@ -134,7 +134,7 @@ public final class RandomWorkload {
             String pendingCall = calls.findPendingCall();
             return pendingCall != null ? pendingCall : cleanupCalls.findPendingCall();
         });
-        cleanupOperator.checkDirectory();
+        operators.forEach(Operator::checkDirectory);
     }
 
     /** Does what only an operator can do to let work continue. */

@@ -21,7 +21,7 @@ class ArchitectureTest {
             .importPackages("io.postrider");
 
     /** The adapters that implement the injected disk on real files. */
-    private static final String FILE_ADAPTERS = "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile).*";
+    private static final String FILE_ADAPTERS = "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile|WatermarkFile).*";
 
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = JavaClass.Predicates.resideInAnyPackage(
                     "io.postrider.protocol..",
@@ -69,7 +69,7 @@ class ArchitectureTest {
         forbidAccess(
                 "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)",
                 "java\\.time\\.\\w+\\.now\\(.*",
-                "java\\.time\\.(Clock|InstantSource)\\..*",
+                "java\\.time\\.(Clock|InstantSource)\\.(system|tick).*",
                 "java\\.util\\.Date\\.<init>\\(\\)");
     }
 

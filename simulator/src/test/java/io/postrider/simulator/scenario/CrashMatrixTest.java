@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.client.PostriderException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class CrashMatrixTest {
     private static final String MAILBOX = "rig";
-    private static final int MACHINE_COUNT = 5;
+    private static final int MACHINE_COUNT = 4;
 
     private Scenario scenario;
 
@@ -88,7 +90,7 @@ class CrashMatrixTest {
                 switch (cell.call()) {
                     case MOVE ->
                         scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION))
-                                .thenRun(() -> {});
+                                .thenRun(() -> {}).exceptionally(error -> checkMoveError(cell, error.getCause()));
                     case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
                     case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
                 });
@@ -108,7 +110,15 @@ class CrashMatrixTest {
                 .isEqualTo(stream.acceptedCount);
     }
 
-    private Map<Victim, SimulatedMachine> assignMachines() {
+    /** The mailbox then serves on another replica of the destination's shard, which is not what the caller asked for. */
+private static Void checkMoveError(Cell cell, Throwable error) {
+ assertThat(cell.victim()).isEqualTo(Victim.DESTINATION);
+ assertThat(((PostriderException) error).getCode()).isEqualTo(ErrorCode.NO_LIVE_NODE);
+ assertThat(((PostriderException) error).getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
+ return null;
+}
+
+private Map<Victim, SimulatedMachine> assignMachines() {
         SimulatedMachine directory = scenario.getLeaderMachine(ShardIds.getDirectoryShard(MAILBOX));
         SimulatedMachine catalog = scenario.getLeaderMachine(ShardIds.CATALOG);
         List<SimulatedMachine> others = new ArrayList<>(scenario.cluster.getMachines());

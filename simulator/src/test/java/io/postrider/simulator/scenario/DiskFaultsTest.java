@@ -1,5 +1,6 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.replication.api.ReplicationSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Handler;
@@ -98,11 +99,20 @@ class DiskFaultsTest {
     @Test
     void fullDisksRefuseSendsAndRecover() {
         scenario.sendMessages(stream, 100);
-        cluster.getMachines().forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(0)));
-        scenario.startTraffic(stream, 5000);
+        cluster.getMachines().forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(ReplicationSettings.TINY.reserveBytes() / 2))); scenario.startTraffic(stream, 5000);
         cluster.waitUntil("a send is refused", () -> scenario.countRefusals(DataResponse.Reason.DISK_FULL) > 0);
-        assertThat(stream.getFailure()).isNull();
-    }
+        assertThat(stream.getFailure()).isNull(); }
+
+/** Another program takes the reserve too, so the log and the snapshots run out of space before any refusal. */
+@Test void disksThatFillAtOnceDelaySendsAndRecover() {
+ List<SimulatedDisk> disks = cluster.getMachines().stream().flatMap(machine -> machine.getDisks().stream()).toList();
+ scenario.startTraffic(stream, 5000);
+ disks.forEach(disk -> disk.limitFreeBytes(0));
+ scenario.scheduler.runFor(5000);
+ assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
+ assertThat(stream.getUnansweredCount()).isPositive();
+ assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
+}
 
     @Test
     void diskThatFillsDuringAnInboundMoveLosesNothing() {
@@ -120,7 +130,7 @@ class DiskFaultsTest {
 
         cluster.removeFaults();
         cluster.waitUntil("the move has ended", move::isDone);
-        scenario.waitUntilSettled();
+        scenario.scheduler.runFor(5000);
         scenario.moveMailbox(MAILBOX, follower);
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.simulator.scenario;
 
+import java.util.Set;
 import io.postrider.core.directory.DirectoryCommand;
 import io.postrider.core.shard.ShardSettings;
 import io.postrider.core.state.Command;
@@ -51,12 +52,14 @@ public final class Scenario {
     private final Map<Integer, Long> committedIndexes = new HashMap<>();
     private boolean trafficStopped;
 
-    public Scenario(long seed, ClusterSpec spec) {
+    public Scenario(long seed, ClusterSpec spec) { this(seed, spec, EnumSet.allOf(Property.class)); }
+
+public Scenario(long seed, ClusterSpec spec, Set<Property> properties) {
         scheduler = new Scheduler(seed);
         if (Boolean.getBoolean("trace")) {
             scheduler.setTraceOutput(System.out::println);
         }
-        checked = CheckedCluster.create(scheduler, spec, EnumSet.allOf(Property.class));
+        checked = CheckedCluster.create(scheduler, spec, properties);
         cluster = checked.cluster();
         history = checked.history();
         cluster.addObserver(new ClusterObserver() {
