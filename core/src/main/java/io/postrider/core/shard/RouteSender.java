@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.routing.ClusterAccess;
@@ -77,7 +78,19 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     @Override
     public void onFailed(Failure failure, boolean inDoubt) {
         proposeConfirmation();
-        proposeFailure(inDoubt ? sentSequence : inheritedSequence, failure);
+        long inDoubtSequence = inDoubt ? sentSequence : inheritedSequence;
+        if (failure.code() != ErrorCode.SENDER_EXPIRED || acknowledgedSequence > 0) {
+            proposeFailure(inDoubtSequence, failure);
+            return;
+        }
+        // A destination that still exists expires only a channel that it never accepted a message from.
+        opening = leadership.callMailbox(
+                route.destination,
+                route.destinationId,
+                RequestId.NONE,
+                new Operation.Locate(),
+                (_, result) ->
+                        proposeFailure(result instanceof OperationResult.Located ? 0 : inDoubtSequence, failure));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.postrider.simulator.workload;
 
-import java.util.ArrayList;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.DetachedGroup;
@@ -20,6 +19,7 @@ import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +36,8 @@ final class Operator {
     private final History history;
     private final CallTracker calls;
 
-/** A create may return as soon as another call has reserved the name, so its result is checked at the end. */
-private final List<Runnable> finalChecks = new ArrayList<>();
+    /** A create may return as soon as another call has reserved the name, so its result is checked at the end. */
+    private final List<Runnable> finalChecks = new ArrayList<>();
 
     Operator(CheckedCluster checked, CallTracker calls) {
         this.checked = checked;
@@ -56,7 +56,8 @@ private final List<Runnable> finalChecks = new ArrayList<>();
                 "createMailbox",
                 spec.name(),
                 client.createMailbox(spec),
-                _ -> finalChecks.add(() -> require(existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
+                _ -> finalChecks.add(() -> require(
+                        existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
                         () -> "createMailbox returned, but no mailbox " + spec.name() + " existed")));
     }
 
@@ -237,7 +238,8 @@ private final List<Runnable> finalChecks = new ArrayList<>();
     }
 
     /** Compares the directory with the mailboxes that exist. Nothing else may be in progress. */
-    void checkDirectory() { finalChecks.forEach(Runnable::run);
+    void checkDirectory() {
+        finalChecks.forEach(Runnable::run);
         List<MailboxLocation> expected = history.mailboxes.values().stream()
                 .filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
                 .sorted(Comparator.comparing(mailbox -> mailbox.name))

@@ -1,12 +1,10 @@
 package io.postrider.simulator.workload;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.postrider.protocol.model.Target;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
@@ -19,9 +17,11 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -38,7 +38,8 @@ public final class RandomFaults implements ClusterObserver {
     private final ActionMix faults;
     private final long maxDurationMs;
     private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
-    private final Set<SimulatedMachine> leavingMachines = new HashSet<>(); private SimulatedMachine target;
+    private final Set<SimulatedMachine> leavingMachines = new HashSet<>();
+    private SimulatedMachine target;
     private int entriesUntilFault;
 
     private long powerLossCountAtNodeLoss = Long.MAX_VALUE;
@@ -79,7 +80,8 @@ public final class RandomFaults implements ClusterObserver {
                         () -> machine.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS),
                         () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
         addFault("full disk", 2, this::fillDisk);
-        addFault("new machine", 1, _ -> addMachine()); addFault("drain", 1, this::replaceMachine);
+        addFault("new machine", 1, _ -> addMachine());
+        addFault("drain", 1, this::replaceMachine);
         addFault(
                 "failed fsync",
                 1,
@@ -153,7 +155,8 @@ public final class RandomFaults implements ClusterObserver {
 
     private void addDataLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
         addFault(name, weight, machine -> {
-            if (!leavingMachines.contains(machine) && cluster.findReplicationGap() == null) { List<SimulatedNode> nodes = List.copyOf(machine.getNodes());
+            if (!leavingMachines.contains(machine) && cluster.findReplicationGap() == null) {
+                List<SimulatedNode> nodes = List.copyOf(machine.getNodes());
                 cluster.getCoverage().count("data loss by " + name);
                 scheduler.trace(() -> machine + " loses data: " + name);
                 injectFault(() -> fault.accept(machine), machine::start);
@@ -241,33 +244,42 @@ public final class RandomFaults implements ClusterObserver {
     }
 
     private void destroyMachine(SimulatedMachine machine) {
-        if (isLastSeed(machine)) { machine.installEmptyDisk(); return; }
-leavingMachines.add(machine); machine.destroy();
-if (cluster.getMachines().size() - leavingMachines.size() < Membership.REPLICA_COUNT) {
+        if (isLastSeed(machine)) {
+            machine.installEmptyDisk();
+            return;
+        }
+        leavingMachines.add(machine);
+        machine.destroy();
+        if (cluster.getMachines().size() - leavingMachines.size() < Membership.REPLICA_COUNT) {
             scheduleUndo(cluster.addMachine()::start);
         }
     }
 
     private boolean isLastSeed(SimulatedMachine machine) {
- return cluster.getMachines().subList(0, cluster.getSeeds().size()).stream().allMatch(seed -> seed == machine || leavingMachines.contains(seed));
-}
+        return cluster.getMachines().subList(0, cluster.getSeeds().size()).stream()
+                .allMatch(seed -> seed == machine || leavingMachines.contains(seed));
+    }
 
-private void replaceMachine(SimulatedMachine machine) {
- if (cluster.getMachines().size() < MAX_MACHINE_COUNT && !isLastSeed(machine) && cluster.findReplicationGap() == null && leavingMachines.add(machine)) {
-  addMachine();
-  drainMachine(machine, cluster.addClient(Role.OPERATOR).operations());
- }
-}
+    private void replaceMachine(SimulatedMachine machine) {
+        if (cluster.getMachines().size() < MAX_MACHINE_COUNT
+                && !isLastSeed(machine)
+                && cluster.findReplicationGap() == null
+                && leavingMachines.add(machine)) {
+            addMachine();
+            drainMachine(machine, cluster.addClient(Role.OPERATOR).operations());
+        }
+    }
 
-/** A drained machine holds no data, so it is destroyed whatever else has failed. */
-private void drainMachine(SimulatedMachine machine, ClusterClient operator) {
- var _ = operator.drain(Target.ofMachine(machine.getName())).whenComplete((_, error) -> {
-   scheduler.trace(() -> "drain of " + machine + " ends with the error " + error);
-   scheduler.scheduleMs(error == null ? 0 : 500, error == null ? machine::destroy : () -> drainMachine(machine, operator));
- });
-}
+    /** A drained machine holds no data, so it is destroyed whatever else has failed. */
+    private void drainMachine(SimulatedMachine machine, ClusterClient operator) {
+        var _ = operator.drain(Target.ofMachine(machine.getName())).whenComplete((_, error) -> {
+            scheduler.trace(() -> "drain of " + machine + " ends with the error " + error);
+            scheduler.scheduleMs(
+                    error == null ? 0 : 500, error == null ? machine::destroy : () -> drainMachine(machine, operator));
+        });
+    }
 
-private void addMachine() {
+    private void addMachine() {
         if (cluster.getMachines().size() < MAX_MACHINE_COUNT) {
             cluster.addMachine().start();
         }

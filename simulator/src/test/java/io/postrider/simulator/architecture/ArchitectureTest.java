@@ -21,7 +21,8 @@ class ArchitectureTest {
             .importPackages("io.postrider");
 
     /** The adapters that implement the injected disk on real files. */
-    private static final String FILE_ADAPTERS = "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile|WatermarkFile).*";
+    private static final String FILE_ADAPTERS =
+            "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile|WatermarkFile).*";
 
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = JavaClass.Predicates.resideInAnyPackage(
                     "io.postrider.protocol..",

@@ -1,23 +1,29 @@
 package io.postrider.simulator.planted;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.simulator.planted.PatchedClassLoader.Patch;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plants bugs in copies of the production sources, and shows that the checker of each promise alone finds one. */
 class PlantedBugTest {
     /** Makes a leader propose again the commits of its earlier terms. Only the term check then keeps them out. */
     private static final List<Patch> COMMITS_OUTLIVE_THEIR_TERM = List.of(
-            new Patch("core.shard.ShardCounters", "class ShardCounters {",
+            new Patch(
+                    "core.shard.ShardCounters",
+                    "class ShardCounters {",
                     "class ShardCounters { final java.util.List<io.postrider.protocol.codec.Slice> earlierCommits = new java.util.ArrayList<>();"),
-            new Patch("core.shard.Leadership", "log.propose(",
+            new Patch(
+                    "core.shard.Leadership",
+                    "log.propose(",
                     "if (proposals.get(index).entry().commands().getFirst() instanceof Command.Commit) counters.earlierCommits.add(writer.toSlice()); log.propose("),
-            new Patch("core.shard.Leadership", "this.counters = counters;",
+            new Patch(
+                    "core.shard.Leadership",
+                    "this.counters = counters;",
                     "this.counters = counters; counters.earlierCommits.forEach(entry -> log.propose(entry, null));"));
 
     @TempDir
@@ -25,53 +31,81 @@ class PlantedBugTest {
 
     @Test
     void acknowledgementBeforeFsyncViolatesP1() throws Exception {
-        Patch patch = new Patch("replication.store.ShardLog", "long getDurableIndex() {", "long getDurableIndex() { if (true) return getIndex().getLastIndex();");
-        assertThat(findViolation("random seeds", "P1", List.of(patch))).startsWith("P1").contains("after fsync on the machines");
+        Patch patch = new Patch(
+                "replication.store.ShardLog",
+                "long getDurableIndex() {",
+                "long getDurableIndex() { if (true) return getIndex().getLastIndex();");
+        assertThat(findViolation("random seeds", "P1", List.of(patch)))
+                .startsWith("P1")
+                .contains("after fsync on the machines");
     }
 
     @Test
     void votingBeforeRecoveryViolatesP1() throws Exception {
-        Patch patch = new Patch("replication.host.ShardReplica", "recovery = new Recovery(context);", "recovery = new Recovery(context); recovery.trustDisk();");
+        Patch patch = new Patch(
+                "replication.host.ShardReplica",
+                "recovery = new Recovery(context);",
+                "recovery = new Recovery(context); recovery.trustDisk();");
         assertThat(Probe.findViolation("old disk", "P1")).isEmpty();
-        assertThat(findViolation("old disk", "P1", List.of(patch))).startsWith("P1").contains("without the committed entry");
+        assertThat(findViolation("old disk", "P1", List.of(patch)))
+                .startsWith("P1")
+                .contains("without the committed entry");
     }
 
     @Test
     void missingDuplicateCheckViolatesP2() throws Exception {
         Patch patch = new Patch("core.state.AppendApplier", "if (sequence > channel.lastSequence) {", "if (true) {");
-        assertThat(findViolation("random seeds", "P2", List.of(patch))).startsWith("P2").contains("accepted again");
+        assertThat(findViolation("random seeds", "P2", List.of(patch)))
+                .startsWith("P2")
+                .contains("accepted again");
     }
 
     @Test
     void termCheckRejectsCommitsOfEarlierTerms() throws Exception {
-        assertThat(findViolation("leader returns", "P3", COMMITS_OUTLIVE_THEIR_TERM)).isEmpty();
+        assertThat(findViolation("leader returns", "P3", COMMITS_OUTLIVE_THEIR_TERM))
+                .isEmpty();
     }
 
     @Test
     void missingTermCheckViolatesP3() throws Exception {
         List<Patch> patches = new ArrayList<>(COMMITS_OUTLIVE_THEIR_TERM);
         patches.add(new Patch("core.state.CommandApplier", "entry.term() == logTerm", "true"));
-        assertThat(findViolation("leader returns", "P3", patches)).startsWith("P3").contains("no longer descends");
+        assertThat(findViolation("leader returns", "P3", patches))
+                .startsWith("P3")
+                .contains("no longer descends");
     }
 
     @Test
     void abortAfterDepartureViolatesP4() throws Exception {
         List<Patch> patches = List.of(
-                new Patch("core.shard.OutgoingMove", "void deliver(Departure departure) {",
+                new Patch(
+                        "core.shard.OutgoingMove",
+                        "void deliver(Departure departure) {",
                         "void deliver(Departure departure) { leadership.schedule(3, () -> leadership.propose(new Command.AbortMove(mailbox.id, moveId, new Failure(ErrorCode.MOVE_ABORTED, \"timeout\"))));"),
-                new Patch("core.state.MoveApplier", "(Command.AbortMove command) {",
+                new Patch(
+                        "core.state.MoveApplier",
+                        "(Command.AbortMove command) {",
                         "(Command.AbortMove command) { Departure undone = state.departures.remove(new Departure.Key(command.mailboxId(), command.moveId())); if (undone != null) state.addMailbox(undone.mailbox());"));
-        assertThat(findViolation("random seeds", "P4", patches)).startsWith("P4").contains("serves mailbox");
+        assertThat(findViolation("random seeds", "P4", patches))
+                .startsWith("P4")
+                .contains("serves mailbox");
     }
 
     @Test
     void missingRedirectViolatesP5() throws Exception {
-        Patch patch = new Patch("core.state.AppendApplier", "if (refusal != null) {", "if (refusal != null && refusal.reason() != Reason.NOT_HERE) {");
-        assertThat(findViolation("random seeds", "P5", List.of(patch))).startsWith("P5").contains("no mailbox accepted it");
+        Patch patch = new Patch(
+                "core.state.AppendApplier",
+                "if (refusal != null) {",
+                "if (refusal != null && refusal.reason() != Reason.NOT_HERE) {");
+        assertThat(findViolation("random seeds", "P5", List.of(patch)))
+                .startsWith("P5")
+                .contains("no mailbox accepted it");
     }
 
     private String findViolation(String script, String property, List<Patch> patches) throws Exception {
-        return (String) new PatchedClassLoader(directory, patches).loadClass(Probe.class.getName())
-                .getMethod("findViolation", String.class, String.class).invoke(null, script, property);
+        return (String) new PatchedClassLoader(directory, patches)
+                .loadClass(Probe.class.getName())
+                .getMethod("findViolation", String.class, String.class)
+                .invoke(null, script, property);
     }
 }

@@ -1,18 +1,18 @@
 package io.postrider.simulator.planted;
 
-import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerBehavior;
-import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.environment.Property;
-import io.postrider.simulator.history.SendStream;
-import java.util.Set;
+import io.postrider.simulator.environment.Violation;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.runner.Simulation;
-import io.postrider.simulator.environment.Violation;
-import java.util.EnumSet;
 import io.postrider.simulator.scenario.Scenario;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** Runs one script with one checker. Only strings pass between it and the test, which has another class loader. */
 public final class Probe {
@@ -38,7 +38,9 @@ public final class Probe {
     }
 
     private static void runSeeds(Set<Property> properties) {
-        for (long seed = 0; seed < SEED_COUNT; seed++) { new Simulation(seed, properties).run(); }
+        for (long seed = 0; seed < SEED_COUNT; seed++) {
+            new Simulation(seed, properties).run();
+        }
     }
 
     /** An isolated leader proposes a chain of commits, another leader commits its own, and the first leads again. */
@@ -50,7 +52,9 @@ public final class Probe {
         scenario.waitUntilHandled(MAILBOX);
         cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 200));
         cluster.getHandlers().setBehavior(_ -> cluster.getNetwork().isolateHost(leader.getHost()));
-        for (int index = 0; index < 10; index++) { stream.sendMessage(20); }
+        for (int index = 0; index < 10; index++) {
+            stream.sendMessage(20);
+        }
         scenario.scheduler.runFor(200);
         cluster.getHandlers().setFaults(EngineFaults.NONE);
         cluster.getHandlers().setBehavior(HandlerBehavior.NO_EFFECTS);

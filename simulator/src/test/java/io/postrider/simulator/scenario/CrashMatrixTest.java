@@ -1,11 +1,11 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.client.PostriderException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
@@ -90,7 +90,8 @@ class CrashMatrixTest {
                 switch (cell.call()) {
                     case MOVE ->
                         scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION))
-                                .thenRun(() -> {}).exceptionally(error -> checkMoveError(cell, error.getCause()));
+                                .thenRun(() -> {})
+                                .exceptionally(error -> checkMoveError(cell, error.getCause()));
                     case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
                     case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
                 });
@@ -111,14 +112,14 @@ class CrashMatrixTest {
     }
 
     /** The mailbox then serves on another replica of the destination's shard, which is not what the caller asked for. */
-private static Void checkMoveError(Cell cell, Throwable error) {
- assertThat(cell.victim()).isEqualTo(Victim.DESTINATION);
- assertThat(((PostriderException) error).getCode()).isEqualTo(ErrorCode.NO_LIVE_NODE);
- assertThat(((PostriderException) error).getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
- return null;
-}
+    private static Void checkMoveError(Cell cell, Throwable error) {
+        assertThat(cell.victim()).isEqualTo(Victim.DESTINATION);
+        assertThat(((PostriderException) error).getCode()).isEqualTo(ErrorCode.NO_LIVE_NODE);
+        assertThat(((PostriderException) error).getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
+        return null;
+    }
 
-private Map<Victim, SimulatedMachine> assignMachines() {
+    private Map<Victim, SimulatedMachine> assignMachines() {
         SimulatedMachine directory = scenario.getLeaderMachine(ShardIds.getDirectoryShard(MAILBOX));
         SimulatedMachine catalog = scenario.getLeaderMachine(ShardIds.CATALOG);
         List<SimulatedMachine> others = new ArrayList<>(scenario.cluster.getMachines());

@@ -1,10 +1,10 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.replication.api.ReplicationSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.SimulatedCluster;
@@ -99,20 +99,27 @@ class DiskFaultsTest {
     @Test
     void fullDisksRefuseSendsAndRecover() {
         scenario.sendMessages(stream, 100);
-        cluster.getMachines().forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(ReplicationSettings.TINY.reserveBytes() / 2))); scenario.startTraffic(stream, 5000);
+        cluster.getMachines()
+                .forEach(machine -> machine.getDisks()
+                        .forEach(disk -> disk.limitFreeBytes(ReplicationSettings.TINY.reserveBytes() / 2)));
+        scenario.startTraffic(stream, 5000);
         cluster.waitUntil("a send is refused", () -> scenario.countRefusals(DataResponse.Reason.DISK_FULL) > 0);
-        assertThat(stream.getFailure()).isNull(); }
+        assertThat(stream.getFailure()).isNull();
+    }
 
-/** Another program takes the reserve too, so the log and the snapshots run out of space before any refusal. */
-@Test void disksThatFillAtOnceDelaySendsAndRecover() {
- List<SimulatedDisk> disks = cluster.getMachines().stream().flatMap(machine -> machine.getDisks().stream()).toList();
- scenario.startTraffic(stream, 5000);
- disks.forEach(disk -> disk.limitFreeBytes(0));
- scenario.scheduler.runFor(5000);
- assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
- assertThat(stream.getUnansweredCount()).isPositive();
- assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
-}
+    /** Another program takes the reserve too, so the log and the snapshots run out of space before any refusal. */
+    @Test
+    void disksThatFillAtOnceDelaySendsAndRecover() {
+        List<SimulatedDisk> disks = cluster.getMachines().stream()
+                .flatMap(machine -> machine.getDisks().stream())
+                .toList();
+        scenario.startTraffic(stream, 5000);
+        disks.forEach(disk -> disk.limitFreeBytes(0));
+        scenario.scheduler.runFor(5000);
+        assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
+        assertThat(stream.getUnansweredCount()).isPositive();
+        assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
+    }
 
     @Test
     void diskThatFillsDuringAnInboundMoveLosesNothing() {

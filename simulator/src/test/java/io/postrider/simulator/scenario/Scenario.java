@@ -1,6 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import java.util.Set;
 import io.postrider.core.directory.DirectoryCommand;
 import io.postrider.core.shard.ShardSettings;
 import io.postrider.core.state.Command;
@@ -34,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A running cluster with all checkers, and the steps from which scripted tests are built. */
@@ -52,9 +52,11 @@ public final class Scenario {
     private final Map<Integer, Long> committedIndexes = new HashMap<>();
     private boolean trafficStopped;
 
-    public Scenario(long seed, ClusterSpec spec) { this(seed, spec, EnumSet.allOf(Property.class)); }
+    public Scenario(long seed, ClusterSpec spec) {
+        this(seed, spec, EnumSet.allOf(Property.class));
+    }
 
-public Scenario(long seed, ClusterSpec spec, Set<Property> properties) {
+    public Scenario(long seed, ClusterSpec spec, Set<Property> properties) {
         scheduler = new Scheduler(seed);
         if (Boolean.getBoolean("trace")) {
             scheduler.setTraceOutput(System.out::println);
