@@ -96,11 +96,11 @@ public record ClusterFile(
     }
 
     /** Returns the read-only HTTP token for metrics and the dashboard. */
-public String deriveMonitorToken() {
-return HexFormat.of().formatHex(Handshake.computeMac(deriveToken(Role.OPERATOR), "MONITOR", Slice.EMPTY));
-}
+    public String deriveMonitorToken() {
+        return HexFormat.of().formatHex(Handshake.computeMac(deriveToken(Role.OPERATOR), "MONITOR", Slice.EMPTY));
+    }
 
-public ClusterFile withRole(Role newRole) {
+    public ClusterFile withRole(Role newRole) {
         return copy(newRole, seeds, routes);
     }
 
