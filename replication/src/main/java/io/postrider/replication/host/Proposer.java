@@ -91,12 +91,17 @@ final class Proposer {
     }
 
     boolean removeMember(long nodeId) {
-        FollowerHealth member = findFollower(nodeId);
-        return member != null
-                && consensus.listFollowers().stream()
-                        .noneMatch(other ->
-                                member.isVoter() && other != member && other.isVoter() && !other.isResponsive())
-                && changeMembership(Memberships.removeMember(log.getCommittedMembership(), nodeId));
+        Membership remaining = Memberships.removeMember(log.getCommittedMembership(), nodeId);
+        int responsiveVoterCount = 1;
+        for (FollowerHealth follower : consensus.listFollowers()) {
+            if (follower.isResponsive()
+                    && Memberships.isVoter(remaining, follower.getNode().id())) {
+                responsiveVoterCount++;
+            }
+        }
+        return findFollower(nodeId) != null
+                && responsiveVoterCount >= Memberships.getQuorumSize(remaining)
+                && changeMembership(remaining);
     }
 
     /** Defers new proposals, so that those in the log are answered and the target's log becomes complete. */
