@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The cluster of a scenario, started by it or named by {@code --cluster}, with an operator's client. */
 public final class BenchCluster implements AutoCloseable {
     private static final long RECOVERY_TIMEOUT_MICROS = 120 * RunClock.SECOND;
-    private static final int MESSAGES_PER_SECOND_PER_THREAD = 700_000;
-    private static final int MAX_DEFAULT_THREAD_COUNT = 6;
+    private static final int MESSAGES_PER_SECOND_PER_THREAD = 400_000;
+    private static final int MAX_DEFAULT_THREAD_COUNT = 8;
 
     private final Gate gate;
     private final @Nullable OwnedCluster owned;

@@ -7,10 +7,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** Chooses the channel of each message of one sender thread during one phase. */
 final class ChannelSchedule {
+    private static final int DRAW_BATCH_SIZE = 64;
+
     private final LoadChannel[] channels;
     private final ZipfTraffic traffic;
     private final int channelsPerMailbox;
     private final SplittableRandom random;
+    private final int[] drawnIndexes = new int[DRAW_BATCH_SIZE];
+    private int drawnCount;
+
+    @SuppressWarnings("unused") // Keeps the loads that prefetch the drawn channels from being eliminated.
+    private long prefetchedSequenceSum;
+
     private long epoch;
     private WeightedSampler sampler;
     /** Built ahead on another thread, so that a shift of the hot set does not delay sends. */
@@ -41,10 +49,25 @@ final class ChannelSchedule {
     LoadChannel drawChannel(long elapsedMicros) {
         while (epoch < traffic.getEpoch(elapsedMicros)) {
             sampler = nextSampler.join();
+            drawnCount = 0;
             long nextEpoch = ++epoch + 1;
             nextSampler = CompletableFuture.supplyAsync(() -> createSampler(nextEpoch));
         }
-        return channels[sampler.drawIndex(random)];
+        if (drawnCount == 0) {
+            drawBatch();
+        }
+        return channels[drawnIndexes[--drawnCount]];
+    }
+
+    /** Each draw misses the cache three times in a row. In separate short loops, the misses of many draws overlap. */
+    private void drawBatch() {
+        for (int position = 0; position < DRAW_BATCH_SIZE; position++) {
+            drawnIndexes[position] = sampler.drawIndex(random);
+        }
+        for (int index : drawnIndexes) {
+            prefetchedSequenceSum += channels[index].getSequence();
+        }
+        drawnCount = DRAW_BATCH_SIZE;
     }
 
     private WeightedSampler createSampler(long samplerEpoch) {

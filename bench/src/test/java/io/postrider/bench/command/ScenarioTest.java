@@ -16,6 +16,7 @@ import io.postrider.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +104,8 @@ class ScenarioTest {
 
         @Test
         void runsEveryHotMoveVariant() throws IOException {
-            JsonNode result = runOnCluster("hot-move --hops 2 --senders 4 --backlog-seconds 1 --briefcase-mib 1");
+            JsonNode result = runOnCluster(
+                    "hot-move --between site-2,site-0 --hops 2 --senders 4 --backlog-seconds 1 --briefcase-mib 1");
             assertThat(result.findValues("moveCount")).map(JsonNode::asInt).containsExactly(2, 2, 2, 5);
             assertThat(result.findValues("movePauseMaxMs")).hasSize(3);
         }
@@ -116,6 +118,23 @@ class ScenarioTest {
                                 .asInt())
                         .isPositive();
             }
+        }
+
+        @Test
+        void recordsHistoryWithoutInjectingFaults(@TempDir Path directory) throws IOException {
+            Path file = directory.resolve("history.jsonl");
+            assertThat(runOnCluster("faults --history " + file).has("faultCounts"))
+                    .isFalse();
+            assertThat(createCommandLine().execute("check-history", file.toString()))
+                    .isZero();
+
+            Files.write(
+                    file,
+                    Files.readAllLines(file).stream()
+                            .filter(line -> !line.contains("\"ack\""))
+                            .toList());
+            assertThat(createCommandLine().execute("check-history", file.toString()))
+                    .isOne();
         }
 
         @Test
