@@ -149,7 +149,11 @@ class HandlerTest {
     void malformedBodyFailsItsRun() {
         try (TestGroup group = new TestGroup("{ onMessage() {} }")) {
             assertThat(group.handleEncoded(List.of(new byte[] {99})))
-                    .isEqualTo(new TaskResult.Failed(0, 0, "message body is malformed: unknown value tag 99", ""));
+                    .isEqualTo(new TaskResult.Failed(
+                            0,
+                            0,
+                            "message body is malformed: unknown value tag 99",
+                            "    at onMessage (group 'check', line 1)"));
         }
     }
 

@@ -24,6 +24,8 @@ class RunLimitTest {
             this.onMessage(message, ctx)                                | 60000 | call stack size exceeded
             const all = []; for (;;) all.push(new Array(10000).fill(1.5)) | 60000 | out of memory
             ctx.briefcase = []; for (;;) ctx.briefcase.push(new Uint8Array(1e6)) | 60000 | out of memory
+            const f = () => { try { f(); } catch { f(); } }; f()        | 200   | timeoutMs is 200
+            const f = () => { try { f(); } finally { f(); } }; f()      | 200   | timeoutMs is 200
             new Uint8Array(2e9)                                         | 60000 | RangeError
             let text = 'x'; for (;;) text += text                       | 60000 | RangeError
             """)

@@ -102,6 +102,7 @@ class SandboxTest {
             return ((x, { y } = { y: x }, ...z) => x + y + z.length)(1) + '' | 2
             outer: for (const i of [1]) for (let j in [1]) { var k = i + j; continue outer; } return k | 10
             try { null.a } catch ({ name }) { switch (name) { default: let n = name; return n; } } | TypeError
+            let r = '€'; try { throw 1; } catch (e) /* { */ { r += e; } finally /* { */ { r += 2; } return r | €12
             return (function fact(n) { return n ? n * fact(n - 1) : 1; })(4) + '' | 24
             return new TextDecoder().decode(this.bytes.slice()) + this.bytes[0] + this.map.get(1) + (this.map instanceof Map) | A652true
             return new Date(0).toString().slice(0, 24) + (1234.5).toFixed(1) + 'a-b'.replace(/-/g, '+') | Thu Jan 01 1970 00:00:001234.5a+b

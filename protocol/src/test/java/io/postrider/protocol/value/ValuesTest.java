@@ -62,6 +62,12 @@ class ValuesTest {
     }
 
     @Test
+    void bareNonFiniteNumbersAreAccepted() {
+        assertThat(Values.decode(JsonValues.parseJson("[NaN, -Infinity]")))
+                .isEqualTo(List.of(Double.NaN, Double.NEGATIVE_INFINITY));
+    }
+
+    @Test
     void nestingLimitIsExact() {
         Slice value = parseHex("0b01".repeat(65) + "00");
         Values.validate(value, 65);

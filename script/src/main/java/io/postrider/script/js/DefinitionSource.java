@@ -28,8 +28,7 @@ final class DefinitionSource {
     /** Returns the program that evaluates {@code text}, after {@link SyntaxChecker} has accepted it. */
     static String checkText(String text, SourceMap sourceMap) {
         String program = "'use strict';(" + normalizeText(text) + "\n)";
-        SyntaxChecker.checkProgram(program, sourceMap);
-        return program;
+        return CatchSafepoints.insertPolls(program, SyntaxChecker.checkProgram(program, sourceMap));
     }
 
     /** Removes a byte order mark, carriage returns and a final semicolon, none of which changes the meaning. */

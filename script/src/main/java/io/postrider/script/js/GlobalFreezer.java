@@ -28,6 +28,7 @@ final class GlobalFreezer {
                 global.delete(key, true);
             }
         }
+        CatchSafepoints.defineGlobal(global);
         ArrayDeque<Object> pending = new ArrayDeque<>(List.of(
                 global,
                 realm.getRegExpStringIteratorPrototype(),

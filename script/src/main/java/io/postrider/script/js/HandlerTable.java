@@ -49,6 +49,12 @@ final class HandlerTable {
         return functions[handler.ordinal()];
     }
 
+    /** Like {@link #findHandler}, but {@code createBriefcase} stands in for a missing {@code onAttach}. */
+    @Nullable
+    JSFunctionObject findEntryPoint(Handler handler) {
+        return (handler == Handler.ATTACH && !hasHandler(handler)) ? createBriefcase : findHandler(handler);
+    }
+
     boolean hasHandler(Handler handler) {
         return functions[handler.ordinal()] != null;
     }

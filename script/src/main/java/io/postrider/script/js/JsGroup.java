@@ -1,7 +1,9 @@
 package io.postrider.script.js;
 
 import com.oracle.truffle.api.CompilerDirectives.TruffleBoundary;
+import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.js.runtime.Strings;
+import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import io.postrider.core.handler.GroupDefinition;
@@ -113,6 +115,18 @@ final class JsGroup extends LiveGroup {
     @Override
     protected int touchBriefcase() {
         return ObjectPrefetcher.touchObject(briefcase);
+    }
+
+    @Override
+    protected String formatEntryFrame(Handler handler) {
+        JSFunctionObject function = binding.handlers().findEntryPoint(handler);
+        SourceSection section = function == null ? null : DefinitionSource.findSection(function);
+        if (function == null || section == null) {
+            return "";
+        }
+        return JsStackTraces.formatFrame(
+                JSFunction.getName(function).toString(),
+                SourceMap.ofGroup(getDefinition()).formatLocation(section.getStartLine()));
     }
 
     Object getBriefcase() {

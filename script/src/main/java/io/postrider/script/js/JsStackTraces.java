@@ -40,7 +40,7 @@ final class JsStackTraces {
         return String.join("\n", frames);
     }
 
-    private static String formatFrame(@Nullable String functionName, String location) {
+    static String formatFrame(@Nullable String functionName, String location) {
         boolean isAnonymous = functionName == null || functionName.isEmpty() || functionName.startsWith(":");
         return "    at " + (isAnonymous ? location : functionName + " (" + location + ")");
     }

@@ -83,7 +83,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
 
     @Override
     public String formatStack(Throwable failure, GroupDefinition definition) {
-        return JsStackTraces.formatStack(failure, createSourceMap(definition));
+        return JsStackTraces.formatStack(failure, SourceMap.ofGroup(definition));
     }
 
     @Override
@@ -139,7 +139,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
 
     private Binding createBinding(GroupDefinition definition) {
         Instance instance = groupsByCodeHash.get(definition.codeHash(), () -> {
-            SourceMap sourceMap = createSourceMap(definition);
+            SourceMap sourceMap = SourceMap.ofGroup(definition);
             DefinitionSource source = pool.getSources()
                     .get(
                             definition.codeHash(),
@@ -161,10 +161,6 @@ final class Sandbox implements LanguageRuntime.WithControllers {
         Instance instance = new Instance(source, definition, new HandlerTable(definition));
         runContext.getMonitor().endRun();
         return instance;
-    }
-
-    private static SourceMap createSourceMap(GroupDefinition definition) {
-        return SourceMap.ofGroup(definition.name(), definition.code().origin());
     }
 
     /** Runs on the script's thread at its next safepoint. */

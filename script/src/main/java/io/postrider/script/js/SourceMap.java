@@ -1,5 +1,6 @@
 package io.postrider.script.js;
 
+import io.postrider.core.handler.GroupDefinition;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ record SourceMap(String subject, String origin) {
 
     static String formatEntry(int shippedLine, int originalLine, String file) {
         return shippedLine + ":" + originalLine + ":" + file + "\n";
+    }
+
+    static SourceMap ofGroup(GroupDefinition definition) {
+        return ofGroup(definition.name(), definition.code().origin());
     }
 
     static SourceMap ofGroup(String name, String origin) {

@@ -43,7 +43,7 @@ final class SyntaxChecker extends NodeVisitor<LexicalContext> {
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code program} is one self-contained object expression. */
-    static void checkProgram(String program, SourceMap sourceMap) {
+    static FunctionNode checkProgram(String program, SourceMap sourceMap) {
         FunctionNode root;
         try {
             root = parseProgram(program);
@@ -61,6 +61,7 @@ final class SyntaxChecker extends NodeVisitor<LexicalContext> {
             throw sourceMap.createError(1, "the source text must be one object expression");
         }
         root.accept(new SyntaxChecker(root.getSource(), sourceMap));
+        return root;
     }
 
     static boolean isExpression(String text) {
@@ -154,7 +155,7 @@ final class SyntaxChecker extends NodeVisitor<LexicalContext> {
                 return true;
             }
         }
-        return GLOBAL_NAMES.contains(name);
+        return GLOBAL_NAMES.contains(name) || name.equals(CatchSafepoints.GLOBAL_NAME);
     }
 
     private IllegalArgumentException createError(Node node, String problem) {

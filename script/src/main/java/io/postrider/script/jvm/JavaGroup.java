@@ -86,6 +86,11 @@ final class JavaGroup extends LiveGroup {
         return briefcase instanceof Object[] array ? array.length : 0;
     }
 
+    @Override
+    protected String formatEntryFrame(Handler handler) {
+        return "    at " + getDefinition().code().className();
+    }
+
     private RunMonitor beginRun() {
         context.setGroup(this);
         RunMonitor monitor = context.runContext.getMonitor();

@@ -9,6 +9,7 @@ import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link WorkBatch} within its time slices. */
 final class BatchJob implements Job {
@@ -22,6 +23,7 @@ final class BatchJob implements Job {
     private final Int2ObjectOpenHashMap<LoadFailure> loadFailures = new Int2ObjectOpenHashMap<>(0);
     private int taskIndex;
     private int completedCount;
+    private @Nullable LiveGroup runningGroup;
     /** The slot that is being loaded, or -1. */
     private int loadingSlot = -1;
 
@@ -58,7 +60,10 @@ final class BatchJob implements Job {
     public void recordAbort(Throwable cause) {
         for (int index = taskIndex; index < batch.getTaskCount(); index++) {
             boolean wasRunning = loadingSlot < 0 ? index == taskIndex : batch.getTask(index).slot == loadingSlot;
-            batch.results.add(wasRunning ? createFailure(index, cause, "") : new TaskResult.Preempted(index, 0));
+            String stack = (wasRunning && runningGroup != null)
+                    ? runningGroup.formatEntryFrame(batch.getTask(index).handler)
+                    : "";
+            batch.results.add(wasRunning ? createFailure(index, cause, stack) : new TaskResult.Preempted(index, 0));
         }
     }
 
@@ -106,6 +111,7 @@ final class BatchJob implements Job {
         completedCount = 0;
         int slot = task.slot;
         LiveGroup group = workspace.getGroup(slot);
+        runningGroup = group;
         if (group == null) {
             LoadFailure failure = loadFailures.get(task.slot);
             batch.results.add(
@@ -124,8 +130,9 @@ final class BatchJob implements Job {
                 // The briefcase goes first, because it may be what filled the heap.
                 workspace.unloadGroup(slot);
                 Throwable failure = workspace.abortRun(thrown);
-                batch.results.add(
-                        createFailure(taskIndex, failure, workspace.formatStack(failure, group.getDefinition())));
+                String stack = workspace.formatStack(failure, group.getDefinition());
+                batch.results.add(createFailure(
+                        taskIndex, failure, stack.isEmpty() ? group.formatEntryFrame(task.handler) : stack));
             }
         }
     }

@@ -43,6 +43,9 @@ public abstract class LiveGroup {
     /** Returns the change since the previous commit, or null if there is none. */
     protected abstract @Nullable BriefcaseChange commitBriefcase();
 
+    /** Returns a stack frame for the start of {@code handler}, for failures that have no frames. Thread-safe. */
+    protected abstract String formatEntryFrame(Handler handler);
+
     /** Reads the memory that the next run needs, and returns an arbitrary number that depends on it. */
     protected abstract int touchBriefcase();
 

@@ -28,7 +28,7 @@ public final class ScriptThread extends Thread {
         setDaemon(true);
     }
 
-    /** Called by the instrumented code of Java handlers at each method entry and backward branch. */
+    /** Called by the polls that are inserted into handler code. */
     public static void pollSafepoint() {
         if (Thread.currentThread() instanceof ScriptThread thread) {
             thread.monitor.checkStop();
