@@ -1,11 +1,13 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.runtime.EventLoop;
@@ -50,7 +52,7 @@ final class TaskPlanner {
         }
         Inbox inbox = group.mailbox.inbox;
         long endOffset = Math.min(group.getStopOffset(), inbox.getNextOffset());
-        boolean paused = group.mailbox.getUndeliveredBytes() > maxOutboxBytes;
+        boolean paused = group.mailbox.getUndeliveredBytes() > maxOutboxBytes && !mayBlockOutbox(group);
         for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
                 return addMessageTask(group, endOffset);
@@ -69,6 +71,12 @@ final class TaskPlanner {
             return addTask(group, Handler.MESSAGE, 0, true);
         }
         return atStop && settled && !paused ? addLifecycleTask(group) : null;
+    }
+
+    /** An attach waits until its namesake has detached, so pausing that group could stop the outbox for ever. */
+    private static boolean mayBlockOutbox(Group group) {
+        OutboxEntry control = group.mailbox.outbox == null ? null : group.mailbox.outbox.findReleasedControl();
+        return group.isDetaching() && control != null && control.effect() instanceof Effect.AttachGroups;
     }
 
     private static boolean mustCommitBeforeStep(Group group) {

@@ -71,6 +71,16 @@ final class LeakChecker extends Checker {
         if (node.getPages().getAllocatedCount() > OPEN_PAGE_COUNT * storeCount) {
             return node + " has " + node.getPages().getAllocatedCount() + " pages for " + storeCount + " empty shards";
         }
+        if (node.getDisks().stream()
+                .anyMatch(disk -> disk.getOpenFileCount() > disk.listFiles().size())) {
+            return node + " has more open handles than files";
+        }
+        if (node.getEngines().stream()
+                        .mapToInt(SimulatedEngine::getOpenWorkerCount)
+                        .sum()
+                > storeCount) {
+            return node + " has more handler workers than shards";
+        }
         int slotCount = node.getEngines().stream()
                 .mapToInt(SimulatedEngine::countLoadedSlots)
                 .sum();

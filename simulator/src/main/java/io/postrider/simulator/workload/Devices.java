@@ -41,7 +41,9 @@ final class Devices {
         SenderHistory sender = scheduler.drawElement(senders);
         String mailbox = scheduler.drawElement(profile.mailboxNames());
         long gapMicros = scheduler.drawChance(0.4) ? 0 : scheduler.drawLogUniform(100, 10_000);
-        for (long remaining = scheduler.drawLogUniform(1, 12); remaining > 0; remaining--) {
+        for (long remaining = scheduler.drawLogUniform(1, scheduler.drawChance(0.03) ? 200 : 10);
+                remaining > 0;
+                remaining--) {
             scheduler.scheduleMicros(remaining * gapMicros, () -> {
                 if (sender.isOpen() && senders.contains(sender)) {
                     sender.getStream(mailbox).sendMessage(profile.drawSize(scheduler));

@@ -32,6 +32,7 @@ public final class RandomFaults implements ClusterObserver {
 
     private static final int MAX_MACHINE_COUNT = 8;
     private static final long OPERATOR_DELAY_MS = 5000;
+    private static final long REPAIR_POLL_PERIOD_MS = 200;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -43,6 +44,7 @@ public final class RandomFaults implements ClusterObserver {
     private int entriesUntilFault;
 
     private long powerLossCountAtNodeLoss = Long.MAX_VALUE;
+    private boolean isDataLossRepaired;
     private boolean stopped;
 
     public RandomFaults(SimulatedCluster cluster) {
@@ -92,9 +94,10 @@ public final class RandomFaults implements ClusterObserver {
                 4,
                 machine -> Objects.requireNonNullElse(diskImages.remove(machine), (Runnable) machine::cutPower)
                         .run());
-        addDataLoss("empty disk", 2, SimulatedMachine::installEmptyDisk);
-        addDataLoss("destroyed machine", 2, this::destroyMachine);
+        addNodeLoss("empty disk", 2, SimulatedMachine::installEmptyDisk);
+        addNodeLoss("destroyed machine", 2, this::destroyMachine);
         cluster.addObserver(this);
+        pollRepair();
         degradeNetwork(scheduler.drawElement(List.of(0.0, 0.005, 0.03)));
     }
 
@@ -155,14 +158,36 @@ public final class RandomFaults implements ClusterObserver {
 
     private void addDataLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
         addFault(name, weight, machine -> {
-            if (!leavingMachines.contains(machine) && cluster.findReplicationGap() == null) {
-                List<SimulatedNode> nodes = List.copyOf(machine.getNodes());
-                cluster.getCoverage().count("data loss by " + name);
-                scheduler.trace(() -> machine + " loses data: " + name);
-                injectFault(() -> fault.accept(machine), machine::start);
-                powerLossCountAtNodeLoss = nodes.equals(machine.getNodes()) ? Long.MAX_VALUE : countPowerLosses();
+            if (isDataLossRepaired && !leavingMachines.contains(machine)) {
+                loseData(name, machine, fault);
             }
         });
+    }
+
+    /** A shard that has already given up an absent replica cannot lose another for good. */
+    private void addNodeLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
+        addFault(name, weight, machine -> {
+            if (isDataLossRepaired && !leavingMachines.contains(machine) && cluster.findReplicationGap() == null) {
+                loseData(name, machine, fault);
+                powerLossCountAtNodeLoss = countPowerLosses();
+            }
+        });
+    }
+
+    private void loseData(String name, SimulatedMachine machine, Consumer<SimulatedMachine> fault) {
+        cluster.getCoverage().count("data loss by " + name);
+        scheduler.trace(() -> machine + " loses data: " + name);
+        injectFault(() -> fault.accept(machine), machine::start);
+        pollRepair();
+    }
+
+    private void pollRepair() {
+        isDataLossRepaired = cluster.findReplicationGap() == null;
+        if (isDataLossRepaired) {
+            powerLossCountAtNodeLoss = Long.MAX_VALUE;
+        } else if (!stopped) {
+            scheduler.scheduleMs(REPAIR_POLL_PERIOD_MS, this::pollRepair);
+        }
     }
 
     private void injectFault(Runnable fault, Runnable undo) {

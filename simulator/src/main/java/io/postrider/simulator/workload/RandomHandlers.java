@@ -60,7 +60,10 @@ final class RandomHandlers implements HandlerBehavior {
                 "ctx.attachGroup",
                 2,
                 () -> new Effect.AttachGroups(
-                        drawMailbox(), List.of(groups.defineGroup(drawGroup(), getRun(), false))));
+                        profile.allowsCycles()
+                                ? drawMailbox()
+                                : getRun().getInvocation().mailbox(),
+                        List.of(groups.defineGroup(drawGroup(), getRun(), false))));
         addEffect(
                 "ctx.detachGroup",
                 1,
