@@ -53,7 +53,7 @@ public final class ReplicaHost {
         host.store.listLogs().forEach(host::startReplicaIfMember);
         environment.network().setReceiver(FrameType.REPLICATION, host::onFrame);
         environment.network().addDisconnectListener(host::onDisconnect);
-        host.scheduleTick();
+        host.scheduleTick(0);
         return host;
     }
 
@@ -208,10 +208,10 @@ public final class ReplicaHost {
     }
 
     /** All replicas share one tick, so that their heartbeats share frames. */
-    private void scheduleTick() {
+    private void scheduleTick(long tickNumber) {
         tickTimer = environment.loop().schedule(environment.settings().heartbeatMs(), TimeUnit.MILLISECONDS, () -> {
-            scheduleTick();
-            List.copyOf(replicas.values()).forEach(ShardReplica::onTick);
+            scheduleTick(tickNumber + 1);
+            List.copyOf(replicas.values()).forEach(replica -> replica.onTick(tickNumber));
             store.onTick();
         });
     }

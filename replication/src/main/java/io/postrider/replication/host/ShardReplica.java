@@ -138,9 +138,9 @@ final class ShardReplica implements ConsensusListener {
         advanceRecovery();
     }
 
-    void onTick() {
+    void onTick(long tickNumber) {
         if (consensus != null) {
-            consensus.onTick();
+            consensus.onTick(tickNumber);
         }
         if (proposer != null) {
             proposer.onTick();

@@ -146,7 +146,7 @@ public final class MicroRaftCore implements Consensus, RaftNodeExecutor {
     }
 
     @Override
-    public void onTick() {
+    public void onTick(long tickNumber) {
         followers.forEach(FollowerHealth::onTick);
     }
 

@@ -12,7 +12,7 @@ public interface Consensus {
     void onMessage(Peer sender, Message.RaftMessage message, List<LogRecord> entries);
 
     /** Called once per heartbeat period. */
-    void onTick();
+    void onTick(long tickNumber);
 
     void onDisconnect(long nodeId);
 

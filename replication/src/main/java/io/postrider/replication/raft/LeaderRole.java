@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderRole {
     private static final int QUORUM_TIMEOUT_COUNT = 2;
     private static final int DISK_TIMEOUT_COUNT = 4;
+    private static final int IDLE_TICKS = 10;
 
     private final ReplicaContext context;
     private final ConsensusListener listener;
@@ -33,6 +34,7 @@ final class LeaderRole {
     private boolean isHeartbeatDue;
     private long durableIndexAtTick;
     private int stalledTickCount;
+    private int idleTickCount;
 
     private record Confirmation(long sequence, Runnable callback) {}
 
@@ -66,6 +68,7 @@ final class LeaderRole {
     void appendEntry(RecordType type, Slice payload) {
         log.appendEntry(
                 new LogRecord(type, log.getShardId(), log.getIndex().getLastIndex() + 1, log.getTerm(), payload));
+        idleTickCount = 0;
         if (type == RecordType.MEMBERSHIP) {
             updateReplicators();
         }
@@ -104,13 +107,23 @@ final class LeaderRole {
         }
     }
 
-    void onTick() {
+    /** Returns by how much followers must extend their timeout, because an idle leader skips every other heartbeat. */
+    int getIdleDelayMs() {
+        return idleTickCount < IDLE_TICKS ? 0 : context.getSettings().heartbeatMs();
+    }
+
+    void onTick(long tickNumber) {
+        boolean isSkipped = getIdleDelayMs() > 0 && tickNumber % 2 == 1;
+        boolean isIdle = getReplicatedIndex() == log.getIndex().getLastIndex();
+        idleTickCount = isIdle ? Math.min(idleTickCount + 1, IDLE_TICKS) : 0;
         long durableIndex = log.getDurableIndex();
         boolean isFollowerAhead = false;
         for (Replicator replicator : replicators) {
             FollowerHealth health = replicator.getHealth();
             health.onTick();
-            replicator.sendHeartbeat();
+            if (!isSkipped) {
+                replicator.sendHeartbeat();
+            }
             isFollowerAhead |= health.isVoter() && health.getMatchIndex() > durableIndex;
         }
         stalledTickCount = isFollowerAhead && durableIndex == durableIndexAtTick ? stalledTickCount + 1 : 0;

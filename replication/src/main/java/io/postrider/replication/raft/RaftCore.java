@@ -70,9 +70,9 @@ public final class RaftCore implements Consensus {
     }
 
     @Override
-    public void onTick() {
+    public void onTick(long tickNumber) {
         if (leader != null) {
-            leader.onTick();
+            leader.onTick(tickNumber);
             if (!leader.canCommit()) {
                 LOGGER.warn(
                         "shard {}: stepping down, because no quorum responds or the disk has stalled",

@@ -133,7 +133,7 @@ final class Replicator {
                 index.getPosition(previousIndex),
                 log.getCommitIndex(),
                 leader.getReplicatedIndex(),
-                health.getRoundTripMs());
+                health.getRoundTripMs() + leader.getIdleDelayMs() / 2);
         context.send(peer, append, entries);
     }
 }

@@ -18,7 +18,7 @@ public sealed interface Message {
      *
      * @param sequence the microseconds since the leader's election, made unique
      * @param replicatedIndex the last index that all members have
-     * @param roundTripMs the leader's estimate, by which the follower extends its timeouts
+     * @param roundTripMs the leader's estimate, by twice which the follower extends its election timeout
      */
     record Append(
             long term, long sequence, LogPosition previous, long commitIndex, long replicatedIndex, int roundTripMs)

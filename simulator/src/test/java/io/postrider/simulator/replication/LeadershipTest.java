@@ -27,6 +27,17 @@ class LeadershipTest {
     }
 
     @Test
+    void idleLeaderSendsFewerHeartbeatsAndIsStillReplacedInTime() {
+        cluster.scheduler.runFor(5000);
+        int[] frameCount = {0};
+        cluster.network.addFilter((_, _, _, _, _) -> ++frameCount[0] > 0);
+        cluster.scheduler.runFor(6000);
+        assertThat(frameCount[0]).isEqualTo(40);
+        first.process.pause();
+        assertThat(cluster.tryCommitEntry(0, 1900)).isTrue();
+    }
+
+    @Test
     void shortPausesAndIsolatedFollowerCauseNoElection() {
         for (ReplicaNode node : cluster.nodes) {
             node.process.pause();
