@@ -68,7 +68,7 @@ public final class RandomFaults implements ClusterObserver {
                 "one-way partition",
                 4,
                 machine -> injectFault(() -> blockRandomLinks(machine), cluster.getNetwork()::healPartitions));
-        addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
+        addFault("partition of the servers", 4, machine -> injectFault(() -> separateServers(machine), cluster.getNetwork()::healPartitions)); addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
         addFault(
                 "clock jump",
                 1,
@@ -222,7 +222,14 @@ public final class RandomFaults implements ClusterObserver {
         }
     }
 
-    private void blockRandomLinks(SimulatedMachine machine) {
+    /** Clients still reach both sides, and thus a leader that has been replaced. */
+private void separateServers(SimulatedMachine machine) {
+ for (SimulatedMachine other : cluster.getMachines()) {
+  if (other != machine) { machine.getHost().blockFramesTo(other.getHost()); other.getHost().blockFramesTo(machine.getHost()); }
+ }
+}
+
+private void blockRandomLinks(SimulatedMachine machine) {
         boolean outbound = scheduler.drawChance(0.5);
         double probability = scheduler.drawElement(List.of(0.4, 1.0));
         for (Host other : cluster.getNetwork().getHosts()) {

@@ -1,0 +1,63 @@
+package io.postrider.simulator.scenario;
+
+import io.postrider.simulator.harness.ClusterSpec;
+import java.util.function.Consumer;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.HandlerRuntime;
+import java.util.List;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.engine.Run;
+import io.postrider.protocol.client.Selector;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.core.shard.ShardSettings;
+import io.postrider.simulator.harness.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Scripts for bugs that random seeds found, since a seed stops reaching its bug when the code changes. */
+class OutboxLimitsTest {
+    private static final int LIMIT_BYTES = 500;
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3)
+            .withShardSettings(new ShardSettings(2000, 512, 4096, 1600)).withQueueLimits(LIMIT_BYTES, LIMIT_BYTES, 2));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final MailboxHistory source = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+    private final MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(1));
+
+    @Test
+    void sendSurvivesTheExpiryOfItsUnusedChannel() {
+        SendStream filler = scenario.openStream("alerts");
+        filler.sendMessage(2 * LIMIT_BYTES);
+        scenario.waitUntilAnswered(filler);
+        handleOneMessage(run -> scenario.history.emitMessage(run, "alerts", 20));
+        cluster.waitUntil("the send is refused", () -> scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL) > 0);
+        scenario.moveMailbox("rig", scenario.getMachine(2));
+        cluster.waitUntil("the channel has expired", () -> scenario.countRefusals(DataResponse.Reason.UNKNOWN_CHANNEL) > 0);
+
+        cluster.await(scenario.operator.attachGroup(Selector.of("alerts"), HandlerRuntime.defineGroup("reader", "version 1")));
+        scenario.finishAndCheck();
+        assertThat(source.state.getDeadLetters()).isEmpty();
+        assertThat(alerts.getGroup("reader").countRuns(Handler.MESSAGE)).isEqualTo(3);
+    }
+
+    @Test
+    void groupAboveTheOutboxLimitCanDetachAndAttachItself() {
+        handleOneMessage(run -> {
+            run.emitEffect(new Effect.DetachGroup("rig", "check", false));
+            run.emitEffect(new Effect.AttachGroups("rig", List.of(HandlerRuntime.defineGroup("check", "version 2"))));
+            scenario.history.emitMessage(run, "alerts", LIMIT_BYTES);
+        });
+        scenario.finishAndCheck();
+        assertThat(source.groups).hasSize(2);
+        assertThat(alerts.events).hasSize(1);
+    }
+
+    private void handleOneMessage(Consumer<Run> handler) {
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null && run.getInvocation().mailbox().equals("rig")) { handler.accept(run); }
+        });
+        scenario.openStream("rig");
+    }
+}
