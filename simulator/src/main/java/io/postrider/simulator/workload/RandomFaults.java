@@ -68,7 +68,11 @@ public final class RandomFaults implements ClusterObserver {
                 "one-way partition",
                 4,
                 machine -> injectFault(() -> blockRandomLinks(machine), cluster.getNetwork()::healPartitions));
-        addFault("partition of the servers", 4, machine -> injectFault(() -> separateServers(machine), cluster.getNetwork()::healPartitions)); addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
+        addFault(
+                "partition of the servers",
+                4,
+                machine -> injectFault(() -> separateServers(machine), cluster.getNetwork()::healPartitions));
+        addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
         addFault(
                 "clock jump",
                 1,
@@ -223,13 +227,16 @@ public final class RandomFaults implements ClusterObserver {
     }
 
     /** Clients still reach both sides, and thus a leader that has been replaced. */
-private void separateServers(SimulatedMachine machine) {
- for (SimulatedMachine other : cluster.getMachines()) {
-  if (other != machine) { machine.getHost().blockFramesTo(other.getHost()); other.getHost().blockFramesTo(machine.getHost()); }
- }
-}
+    private void separateServers(SimulatedMachine machine) {
+        for (SimulatedMachine other : cluster.getMachines()) {
+            if (other != machine) {
+                machine.getHost().blockFramesTo(other.getHost());
+                other.getHost().blockFramesTo(machine.getHost());
+            }
+        }
+    }
 
-private void blockRandomLinks(SimulatedMachine machine) {
+    private void blockRandomLinks(SimulatedMachine machine) {
         boolean outbound = scheduler.drawChance(0.5);
         double probability = scheduler.drawElement(List.of(0.4, 1.0));
         for (Host other : cluster.getNetwork().getHosts()) {

@@ -1,27 +1,31 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.simulator.harness.ClusterSpec;
-import java.util.function.Consumer;
-import io.postrider.protocol.rpc.DataResponse;
-import io.postrider.core.handler.Effect;
-import io.postrider.protocol.model.Handler;
-import io.postrider.simulator.engine.HandlerRuntime;
-import java.util.List;
-import io.postrider.simulator.history.MailboxHistory;
-import io.postrider.simulator.engine.Run;
-import io.postrider.protocol.client.Selector;
-import io.postrider.simulator.history.SendStream;
-import io.postrider.core.shard.ShardSettings;
-import io.postrider.simulator.harness.SimulatedCluster;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.shard.ShardSettings;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** Scripts for bugs that random seeds found, since a seed stops reaching its bug when the code changes. */
 class OutboxLimitsTest {
     private static final int LIMIT_BYTES = 500;
 
-    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3)
-            .withShardSettings(new ShardSettings(2000, 512, 4096, 1600)).withQueueLimits(LIMIT_BYTES, LIMIT_BYTES, 2));
+    private final Scenario scenario = new Scenario(
+            1,
+            ClusterSpec.ofMachines(3)
+                    .withShardSettings(new ShardSettings(2000, 512, 4096, 1600))
+                    .withQueueLimits(LIMIT_BYTES, LIMIT_BYTES, 2));
     private final SimulatedCluster cluster = scenario.cluster;
     private final MailboxHistory source = scenario.createMailbox("rig", scenario.getMachine(0), "check");
     private final MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(1));
@@ -34,9 +38,11 @@ class OutboxLimitsTest {
         handleOneMessage(run -> scenario.history.emitMessage(run, "alerts", 20));
         cluster.waitUntil("the send is refused", () -> scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL) > 0);
         scenario.moveMailbox("rig", scenario.getMachine(2));
-        cluster.waitUntil("the channel has expired", () -> scenario.countRefusals(DataResponse.Reason.UNKNOWN_CHANNEL) > 0);
+        cluster.waitUntil(
+                "the channel has expired", () -> scenario.countRefusals(DataResponse.Reason.UNKNOWN_CHANNEL) > 0);
 
-        cluster.await(scenario.operator.attachGroup(Selector.of("alerts"), HandlerRuntime.defineGroup("reader", "version 1")));
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("alerts"), HandlerRuntime.defineGroup("reader", "version 1")));
         scenario.finishAndCheck();
         assertThat(source.state.getDeadLetters()).isEmpty();
         assertThat(alerts.getGroup("reader").countRuns(Handler.MESSAGE)).isEqualTo(3);
@@ -56,7 +62,10 @@ class OutboxLimitsTest {
 
     private void handleOneMessage(Consumer<Run> handler) {
         cluster.getHandlers().setBehavior(run -> {
-            if (run.getInvocation().message() != null && run.getInvocation().mailbox().equals("rig")) { handler.accept(run); }
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().mailbox().equals("rig")) {
+                handler.accept(run);
+            }
         });
         scenario.openStream("rig");
     }
