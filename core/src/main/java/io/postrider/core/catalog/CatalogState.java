@@ -122,10 +122,15 @@ final class CatalogState {
 
     void putNode(NodeEntry entry) {
         long nodeId = entry.info().id();
-        nodes.put(nodeId, new NodeRecord(entry, version, version, false));
+        NodeRecord previous = nodes.put(nodeId, new NodeRecord(entry, version, version, false));
         topologyVersion = version;
         assignmentListener.accept(nodeId);
-        // Plans and memberships contain the node's address and state.
+        // Plans and memberships contain the node's address and state, but not its process.
+        if (previous != null
+                && previous.getInfo().equals(entry.info())
+                && previous.entry().state() == entry.state()) {
+            return;
+        }
         for (ShardRecord shard : listAssignedShards(nodeId)) {
             replaceShard(new ShardRecord(shard.shardId(), shard.members(), shard.goal(), version, version));
         }

@@ -110,12 +110,6 @@ final class NodeAgent {
         loops.executeOnFirst(() -> discovery.learnCatalog(membership));
     }
 
-    void reportMailboxTraffic() {
-        if (topology.getSnapshot().getVersion() == 0) {
-            loops.executeOnFirst(topology::schedulePrefetch);
-        }
-    }
-
     void onClusterFound(ClusterContact contact) {
         for (int shardId = 0; shardId < ShardIds.FIRST_DATA_SHARD; shardId++) {
             Membership membership = contact.getInitialMembership(shardId);

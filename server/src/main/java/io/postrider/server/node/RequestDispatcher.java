@@ -75,7 +75,7 @@ final class RequestDispatcher implements Network.Receiver {
             return;
         }
         if (request instanceof DataRequest) {
-            agent.reportMailboxTraffic();
+            agent.getTopology().schedulePrefetch();
         }
         supervisor.getShard().onRequest(request, role, responder);
     }

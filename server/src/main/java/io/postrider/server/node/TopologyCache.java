@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  * The process's copy of the topology, saved on disk. Mirrors keep it current. Other nodes fetch it when they first host
  * a mailbox, from a mirror, and afterwards only the changes that they need.
  *
- * <p>Only {@link #getSnapshot} may be called off loop 0.
+ * <p>Only {@link #getSnapshot} and {@link #schedulePrefetch} may be called off loop 0.
  */
 final class TopologyCache {
     private static final Codec<Topology> CODEC = Codec.of(Topology.class);
@@ -41,7 +41,8 @@ final class TopologyCache {
     private final CacheRefresher refresher;
     private volatile TopologySnapshot snapshot = TopologySnapshot.EMPTY;
     private long requiredVersion;
-    private boolean isPrefetchScheduled;
+    private volatile boolean isPrefetchScheduled;
+    private boolean hasFetched;
     private boolean isSaveScheduled;
 
     TopologyCache(NodeAgent agent, LoopEnvironment environment) {
@@ -68,12 +69,15 @@ final class TopologyCache {
         refresher.catchUp();
     }
 
-    /** Fills an empty cache soon, so that a later move does not depend on the catalog. */
+    /** Fetches once in the next seconds, so that a later move does not depend on the catalog. */
     void schedulePrefetch() {
         if (!isPrefetchScheduled) {
             isPrefetchScheduled = true;
-            loop.schedule(
-                    loop.getRandom().nextInt(MAX_PREFETCH_DELAY_MS), TimeUnit.MILLISECONDS, () -> requireVersion(1));
+            loop.execute(
+                    () -> loop.schedule(loop.getRandom().nextInt(MAX_PREFETCH_DELAY_MS), TimeUnit.MILLISECONDS, () -> {
+                        requireVersion(1);
+                        refresher.startFetch();
+                    }));
         }
     }
 
@@ -92,7 +96,7 @@ final class TopologyCache {
 
     private void fetchChanges(Consumer<Boolean> callback) {
         Assignment assignment = agent.getRegistration().getAssignment();
-        if (snapshot.getVersion() == 0 && assignment != null && assignment.mirrorVersion() == 0) {
+        if (!hasFetched && assignment != null && assignment.mirrorVersion() == 0) {
             fetchFromMirror(() -> fetchFromCatalog(callback));
         } else {
             fetchFromCatalog(callback);
@@ -105,6 +109,7 @@ final class TopologyCache {
             if (response instanceof Failure) {
                 fetchFromMirror(() -> callback.accept(false));
             } else {
+                hasFetched = true;
                 callback.accept(true);
             }
         });

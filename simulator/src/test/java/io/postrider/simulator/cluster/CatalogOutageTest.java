@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
@@ -29,6 +30,12 @@ class CatalogOutageTest {
         fixture.await(fixture.getOperator().setController(ControllerScope.ofSite("remote"), "allowAttach"));
         fixture.runFor(10_000);
         List<SimulatedMachine> catalogMachines = fixture.listReplicaMachines(ShardIds.CATALOG);
+        List<Integer> shardsWithoutQuorum = fixture.cluster.groupReplicasByShard().keySet().stream()
+                .filter(shardId -> fixture.listReplicaMachines(shardId).stream()
+                                .filter(catalogMachines::contains)
+                                .count()
+                        >= 2)
+                .toList();
         catalogMachines.forEach(SimulatedMachine::pause);
 
         site.forEach(SimulatedMachine::cutPower);
@@ -45,7 +52,15 @@ class CatalogOutageTest {
             fixture.runFor(45_000);
             fixture.sendToMailboxes();
         }
-        assertThat(fixture.getStatus().reasons()).singleElement().asString().startsWith("the catalog has no leader");
+        ClusterStatus status = fixture.getStatus();
+        assertThat(status.degradedShards())
+                .map(ClusterStatus.DegradedShard::shardId)
+                .isEqualTo(shardsWithoutQuorum);
+        assertThat(status.reasons())
+                .hasSameSizeAs(shardsWithoutQuorum)
+                .first()
+                .asString()
+                .startsWith("the catalog has no leader");
 
         catalogMachines.forEach(SimulatedMachine::resume);
         fixture.waitUntilSettled();
@@ -85,7 +100,7 @@ class CatalogOutageTest {
                 .isEqualTo(ClusterFixture.getInfo(site.get(3)));
     }
 
-    /** Returns a site that joined after every replica of the catalog and the directory had a machine of its own. */
+    /** Returns a site that joined last and has no replica of the catalog. */
     private List<SimulatedMachine> startRemoteSite(int otherMachineCount) {
         fixture.setSeeds(fixture.addSite("central", otherMachineCount).subList(0, 3));
         fixture.cluster.startMachines();

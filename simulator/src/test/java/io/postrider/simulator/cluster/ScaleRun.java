@@ -42,7 +42,7 @@ final class ScaleRun {
         long byteCount;
     }
 
-    /** Takes node counts, and prints one result for each. */
+    /** Takes node counts, and prints one result for each. The property {@code slowMachines} adds {@link ProcessingDelay}. */
     public static void main(String[] arguments) {
         for (String argument : arguments) {
             int nodeCount = Integer.parseInt(argument);
@@ -66,6 +66,9 @@ final class ScaleRun {
             recordFrame(destination.getNodeId(), source.getNodeId(), frame);
             return true;
         });
+        if (Boolean.getBoolean("slowMachines")) {
+            cluster.getNetwork().addFilter(new ProcessingDelay(cluster.getScheduler()));
+        }
         List<SimulatedNode> nodes = cluster.getNodes();
         List<SimulatedNode> ordinaryNodes = new ArrayList<>(nodes.subList(6, nodes.size()));
         cluster.startMachines();
