@@ -5,10 +5,12 @@ import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest.Installation;
 import io.postrider.protocol.rpc.DataRequest.NamedId;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -95,14 +97,16 @@ final class DirectoryState {
     }
 
     private void reserveNames(DirectoryCommand.ReserveNames reservation) {
-        if (!recentTokens.add(reservation.token())) {
+        if (!addToken(reservation.token())) {
             return;
-        }
-        if (recentTokens.size() > MAX_TOKEN_COUNT) {
-            recentTokens.removeFirstLong();
         }
         Map<Integer, List<NamedId>> createdByShard = new TreeMap<>();
         for (NewMailbox mailbox : reservation.mailboxes()) {
+            RequestId requestId = mailbox.requestId();
+            if (!requestId.equals(RequestId.NONE)
+                    && !addToken(HashCommon.murmurHash3(requestId.sessionId()) + requestId.sequence())) {
+                continue;
+            }
             long mailboxId = counter * ShardIds.DIRECTORY_COUNT + shardId;
             if (names.addName(mailbox.name(), new MailboxLocation(mailboxId, mailbox.shardId(), INITIAL_EPOCH))) {
                 counter++;
@@ -113,6 +117,15 @@ final class DirectoryState {
         }
         createdByShard.forEach((dataShardId, mailboxes) -> addUnconfirmed(
                 dataShardId, new Installation(mailboxes, reservation.groups(), reservation.controller())));
+    }
+
+    /** Returns false if {@code token} is among the most recent ones. */
+    private boolean addToken(long token) {
+        boolean isNew = recentTokens.add(token);
+        if (recentTokens.size() > MAX_TOKEN_COUNT) {
+            recentTokens.removeFirstLong();
+        }
+        return isNew;
     }
 
     private void addUnconfirmed(int dataShardId, Installation installation) {

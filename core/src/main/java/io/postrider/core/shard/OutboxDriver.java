@@ -123,7 +123,7 @@ final class OutboxDriver {
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
         return switch (effect) {
             case Effect.MoveMailbox move -> cluster.moveMailbox(move.mailbox(), move.target(), requestId, onResult);
-            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), callback);
+            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
             case Effect.AttachGroups attach ->
                 executeOnBoundTarget(
                         source, attach.mailbox(), requestId, new Operation.AttachGroups(attach.groups()), onResult);

@@ -6,6 +6,7 @@ import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,14 @@ class DirectoryStateTest {
     }
 
     @Test
+    void repeatedEffectDoesNotRecreateDeletedMailbox() {
+        reserveName(state, 1, "rig", new RequestId(-9, 1));
+        deleteName(state, "rig");
+        assertThat(reserveName(state, 2, "rig", new RequestId(-9, 1))).isNull();
+        assertThat(reserveName(state, 3, "rig", new RequestId(-9, 2))).isNotNull();
+    }
+
+    @Test
     void creatingAnExistingNameChangesNothing() {
         MailboxLocation location = reserveName(state, 1, "rig");
         assertThat(reserveName(state, 2, "rig")).isEqualTo(location);
@@ -65,10 +74,14 @@ class DirectoryStateTest {
     }
 
     private static MailboxLocation reserveName(DirectoryState shard, long token, String name) {
+        return reserveName(shard, token, name, RequestId.NONE);
+    }
+
+    private static MailboxLocation reserveName(DirectoryState shard, long token, String name, RequestId requestId) {
         shard.applyCommand(
                 1,
                 new DirectoryCommand.ReserveNames(
-                        token, List.of(new DirectoryRequest.NewMailbox(name, DATA_SHARD)), List.of(), null));
+                        token, List.of(new DirectoryRequest.NewMailbox(name, DATA_SHARD, requestId)), List.of(), null));
         return shard.getNames().getLocation(name);
     }
 

@@ -6,6 +6,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.Locator;
@@ -130,7 +131,8 @@ final class PlacementCalls {
                 item,
                 spec.target(),
                 0,
-                placement -> item.setStep(locator.createMailbox(spec, placement.assignShard(), callback)),
+                placement ->
+                        item.setStep(locator.createMailbox(spec, placement.assignShard(), RequestId.NONE, callback)),
                 failure -> item.setStep(locator.failUnlessExists(spec.name(), failure, callback)));
     }
 

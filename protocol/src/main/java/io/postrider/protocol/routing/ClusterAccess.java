@@ -34,7 +34,7 @@ public interface ClusterAccess {
     Cancellable moveMailbox(String mailbox, Target target, RequestId requestId, OperationCallback callback);
 
     /** Chooses a shard for the target and creates the mailbox. Reports null on success. */
-    Cancellable createMailbox(MailboxSpec spec, Consumer<@Nullable Failure> callback);
+    Cancellable createMailbox(MailboxSpec spec, RequestId requestId, Consumer<@Nullable Failure> callback);
 
     /** Continues a channel that is already open. The first message passed to it gets {@code nextSequence}. */
     OutboundChannel resumeChannel(

@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -33,8 +34,9 @@ public final class Locator {
     }
 
     /** Creates a mailbox on {@code shardId} unless its name exists. Reports null on success. */
-    public PendingItem createMailbox(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {
-        Creation creation = new Creation(spec, shardId, callback);
+    public PendingItem createMailbox(
+            MailboxSpec spec, int shardId, RequestId requestId, Consumer<@Nullable Failure> callback) {
+        Creation creation = new Creation(spec, shardId, requestId, callback);
         creation.startAttempt();
         return creation;
     }
@@ -87,13 +89,15 @@ public final class Locator {
     private final class Creation implements PendingItem {
         private final MailboxSpec spec;
         private final int shardId;
+        private final RequestId requestId;
         private final Consumer<@Nullable Failure> callback;
         private Cancellable step = Cancellable.NONE;
         private int retryCount;
 
-        Creation(MailboxSpec spec, int shardId, Consumer<@Nullable Failure> callback) {
+        Creation(MailboxSpec spec, int shardId, RequestId requestId, Consumer<@Nullable Failure> callback) {
             this.spec = spec;
             this.shardId = shardId;
+            this.requestId = requestId;
             this.callback = callback;
         }
 
@@ -161,7 +165,8 @@ public final class Locator {
         @Override
         Request buildRequest(List<Entry> entries) {
             List<DirectoryRequest.NewMailbox> mailboxes = entries.stream()
-                    .map(entry -> new DirectoryRequest.NewMailbox(entry.item.spec.name(), entry.item.shardId))
+                    .map(entry -> new DirectoryRequest.NewMailbox(
+                            entry.item.spec.name(), entry.item.shardId, entry.item.requestId))
                     .toList();
             MailboxSpec first = entries.getFirst().item.spec;
             return new DirectoryRequest.Create(

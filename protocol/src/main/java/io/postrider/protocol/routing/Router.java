@@ -120,12 +120,12 @@ public final class Router implements ClusterAccess {
     }
 
     @Override
-    public Cancellable createMailbox(MailboxSpec spec, Consumer<@Nullable Failure> callback) {
+    public Cancellable createMailbox(MailboxSpec spec, RequestId requestId, Consumer<@Nullable Failure> callback) {
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(targets.resolveTarget(
                 spec.target(),
                 1,
-                placement -> slot.setStep(locator.createMailbox(spec, placement.assignShard(), callback)),
+                placement -> slot.setStep(locator.createMailbox(spec, placement.assignShard(), requestId, callback)),
                 failure -> slot.setStep(locator.failUnlessExists(spec.name(), failure, callback))));
         return slot;
     }

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /** Matches responses to requests. */
 final class RpcCaller {
-    private static final int RETRANSMIT_INTERVAL_MS = 1000;
+    private static final int MIN_RETRANSMIT_INTERVAL_MS = 1000;
 
     private final EventLoop loop;
     private final Network network;
@@ -119,7 +119,7 @@ final class RpcCaller {
 
         void transmitRequest(long remainingMs) {
             exchange.sendTo(peer);
-            long delayMs = Math.min(remainingMs, RETRANSMIT_INTERVAL_MS);
+            long delayMs = Math.min(remainingMs, Math.max(MIN_RETRANSMIT_INTERVAL_MS, timeoutMs / 2));
             timer = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> {
                 if (remainingMs > delayMs) {
                     transmitRequest(remainingMs - delayMs);

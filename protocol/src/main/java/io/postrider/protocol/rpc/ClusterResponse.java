@@ -16,8 +16,14 @@ public sealed interface ClusterResponse extends Response {
 
     record NodeReports(List<NodeReport> reports) implements ClusterResponse {}
 
-    /** {@code addresses} are claims that the receiver must verify. */
-    record Discovered(@Nullable ClusterContact contact, List<NodeInfo> addresses) implements ClusterResponse {}
+    /**
+     * What a node knows of the cluster.
+     *
+     * @param addresses claims that the receiver must verify
+     * @param delayMs how long a caller without a cluster waits before it uses this answer, which paces a mass start
+     */
+    record Discovered(@Nullable ClusterContact contact, List<NodeInfo> addresses, int delayMs)
+            implements ClusterResponse {}
 
     /** The durable state of a Paxos acceptor after a proposal. */
     record FoundingVote(boolean isGranted, long promisedBallot, long acceptedBallot, List<Topology.NodeEntry> founders)

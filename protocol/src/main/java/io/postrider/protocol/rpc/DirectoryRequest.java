@@ -2,6 +2,7 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,8 @@ public sealed interface DirectoryRequest extends Request {
     /** Nodes only. Raises the epochs of moved mailboxes, and removes deleted ones, where the mailbox id matches. */
     record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryRequest {}
 
-    record NewMailbox(String name, int shardId) {}
+    /** An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token. */
+    record NewMailbox(String name, int shardId, RequestId requestId) {}
 
     record NamedLocation(String name, MailboxLocation location) {}
 }

@@ -3,7 +3,6 @@ package io.postrider.server.node;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -20,15 +19,15 @@ import java.util.function.Consumer;
  * thousands of nodes neither poll an absent catalog nor fetch the whole topology to find it.
  */
 final class CatalogClient {
-    private static final int CALL_TIMEOUT_MS = 3000;
-
     private final NodeAgent agent;
+    private final AdaptiveCaller caller;
     private final Router router;
     private long leaderId;
 
     CatalogClient(NodeAgent agent, Router router) {
         this.agent = agent;
         this.router = router;
+        caller = new AdaptiveCaller(router);
     }
 
     /** Calls {@code callback} later, with an {@code UNAVAILABLE} failure if no leader answered. */
@@ -53,24 +52,23 @@ final class CatalogClient {
             return;
         }
         triedIds.add(node.id());
-        router.callNode(
-                agent.getAddresses().resolveNode(node), ShardIds.CATALOG, request, CALL_TIMEOUT_MS, response -> {
-                    if (response instanceof Response.NotLeader notLeader) {
-                        leaderId = notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId();
-                        Membership reported = notLeader.membership();
-                        if (reported != null && reported.version() > membership.version()) {
-                            agent.reportCatalogMembership(reported);
-                            callNextReplica(reported, triedIds, request, callback);
-                        } else {
-                            callNextReplica(membership, triedIds, request, callback);
-                        }
-                    } else if (response instanceof Failure) {
-                        callNextReplica(membership, triedIds, request, callback);
-                    } else {
-                        leaderId = node.id();
-                        callback.accept(response);
-                    }
-                });
+        caller.callNode(agent.getAddresses().resolveNode(node), request, response -> {
+            if (response instanceof Response.NotLeader notLeader) {
+                leaderId = notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId();
+                Membership reported = notLeader.membership();
+                if (reported != null && reported.version() > membership.version()) {
+                    agent.reportCatalogMembership(reported);
+                    callNextReplica(reported, triedIds, request, callback);
+                } else {
+                    callNextReplica(membership, triedIds, request, callback);
+                }
+            } else if (response instanceof Failure) {
+                callNextReplica(membership, triedIds, request, callback);
+            } else {
+                leaderId = node.id();
+                callback.accept(response);
+            }
+        });
     }
 
     private void failCall(Consumer<Response> callback) {

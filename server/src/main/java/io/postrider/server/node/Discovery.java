@@ -3,7 +3,6 @@ package io.postrider.server.node;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.routing.Backoff;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +34,14 @@ final class Discovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
     private static final Codec<ClusterContact> CODEC = Codec.of(ClusterContact.class);
     private static final Backoff ROUND_BACKOFF = new Backoff(50, 700);
-    private static final int CALL_TIMEOUT_MS = 3000;
-    private static final int LOOKUP_INTERVAL_MS = 3000;
+    private static final int MIN_LOOKUP_INTERVAL_MS = 3000;
+    private static final int MAX_LOOKUP_INTERVAL_MS = 30_000;
+
+    /** A seed admits a burst of callers without a cluster, and then one per interval. */
+    private static final int ADMISSION_INTERVAL_MS = 40;
+
+    private static final int ADMISSION_BURST_COUNT = 32;
+    private static final int MAX_ADMISSION_DELAY_MS = 60_000;
     private static final int MAX_CLAIM_COUNT = 8192;
 
     private final NodeAgent agent;
@@ -43,6 +49,8 @@ final class Discovery {
     private final Topology.NodeEntry self;
     private final StateFile<ClusterContact> file;
     private final Formation formation;
+    private final AdaptiveCaller caller;
+    private final Stopwatch uptime;
     private final Stopwatch lookupAge;
 
     /** The addresses of the nodes that called this one, oldest first. Only seeds and catalog replicas have many. */
@@ -53,7 +61,10 @@ final class Discovery {
     private volatile @Nullable ClusterContact contact;
     private boolean hostsCatalog;
     private boolean hasReportedConflict;
+    private boolean isDelayed;
     private int roundCount;
+    private long lookupIntervalMs = MIN_LOOKUP_INTERVAL_MS;
+    private long nextAdmissionMs;
 
     Discovery(NodeAgent agent, NodeConfig config, LoopEnvironment environment, Router router) {
         this.agent = agent;
@@ -61,6 +72,8 @@ final class Discovery {
         self = new Topology.NodeEntry(config.node(), Topology.NodeState.ACTIVE, config.process());
         file = new StateFile<>(environment, "contact", CODEC);
         formation = new Formation(config, environment, router, this::onFounded);
+        caller = new AdaptiveCaller(router);
+        uptime = new Stopwatch(loop);
         lookupAge = new Stopwatch(loop);
         contact = file.readValue();
     }
@@ -79,10 +92,11 @@ final class Discovery {
         ClusterContact saved = contact;
         if (saved != null) {
             agent.onClusterFound(saved);
+            runRound();
+            return;
         }
         // One seed is usually enough, which matters when thousands of nodes start at once.
-        callNode(chooseRandom(agent.getConfig().seeds()), List.of());
-        ROUND_BACKOFF.scheduleRetry(loop, 2, this::runRound);
+        sendDiscover(chooseRandom(agent.getConfig().seeds()), List.of(), this::runRound);
     }
 
     void setHostsCatalog(boolean isHosted) {
@@ -112,7 +126,16 @@ final class Discovery {
         if (contact == null) {
             formation.addCandidate(request.sender());
         }
-        return new ClusterResponse.Discovered(contact, listAddresses(request.silentIds()));
+        return new ClusterResponse.Discovered(
+                contact, listAddresses(request.silentIds()), request.contact() == null ? reserveAdmission() : 0);
+    }
+
+    /** Returns the delay in milliseconds for the next caller without a cluster. */
+    private int reserveAdmission() {
+        long nowMs = uptime.getElapsedMs();
+        nextAdmissionMs = Math.max(nextAdmissionMs, nowMs) + ADMISSION_INTERVAL_MS;
+        return (int) (Math.max(0, nextAdmissionMs - nowMs - ADMISSION_BURST_COUNT * ADMISSION_INTERVAL_MS)
+                % MAX_ADMISSION_DELAY_MS);
     }
 
     private List<NodeInfo> listAddresses(List<Long> nodeIds) {
@@ -134,13 +157,19 @@ final class Discovery {
         ClusterContact current = contact;
         Set<NodeInfo> targets = new LinkedHashSet<>();
         List<Long> silentIds = List.copyOf(silentNodes.keySet());
-        if (current == null || hostsCatalog) {
+        boolean isSearching = current == null && !isDelayed;
+        if (isSearching || hostsCatalog) {
             targets.addAll(formation.getAcceptors());
         }
-        if (current == null) {
+        if (isSearching) {
             targets.add(chooseRandom(agent.getConfig().seeds()));
+        }
+        if (current == null) {
             formation.tryPropose();
-        } else if (!silentIds.isEmpty() && lookupAge.getElapsedMs() >= LOOKUP_INTERVAL_MS) {
+        } else if (!silentIds.isEmpty() && lookupAge.getElapsedMs() >= lookupIntervalMs) {
+            boolean isNewOutage = lookupAge.getElapsedMs() > 2 * MAX_LOOKUP_INTERVAL_MS;
+            lookupIntervalMs =
+                    isNewOutage ? MIN_LOOKUP_INTERVAL_MS : Math.min(MAX_LOOKUP_INTERVAL_MS, lookupIntervalMs * 3 / 2);
             lookupAge.restart();
             AddressBook addresses = agent.getAddresses();
             targets.add(chooseRandom(formation.getAcceptors()));
@@ -161,19 +190,28 @@ final class Discovery {
     }
 
     private void sendDiscover(NodeInfo node, List<Long> silentIds, Runnable onDone) {
-        agent.getRouter()
-                .callNode(
-                        node,
-                        ShardIds.CATALOG,
-                        new ClusterRequest.Discover(self, contact, silentIds),
-                        CALL_TIMEOUT_MS,
-                        response -> {
-                            if (response instanceof ClusterResponse.Discovered discovered) {
-                                learnContact(discovered.contact());
-                                discovered.addresses().forEach(agent.getAddresses()::offerAddress);
-                            }
-                            onDone.run();
-                        });
+        caller.callNode(node, new ClusterRequest.Discover(self, contact, silentIds), response -> {
+            if (response instanceof ClusterResponse.Discovered discovered) {
+                if (discovered.delayMs() == 0) {
+                    learnContact(discovered.contact());
+                } else if (!isDelayed) {
+                    isDelayed = true;
+                    loop.schedule(discovered.delayMs(), TimeUnit.MILLISECONDS, () -> resumeSearch(node));
+                }
+                discovered.addresses().forEach(agent.getAddresses()::offerAddress);
+            }
+            onDone.run();
+        });
+    }
+
+    /** Asks {@code seed} again after the delay that it set. A cluster that it names is then joined at once. */
+    private void resumeSearch(NodeInfo seed) {
+        caller.callNode(seed, new ClusterRequest.Discover(self, contact, List.of()), response -> {
+            isDelayed = false;
+            if (response instanceof ClusterResponse.Discovered discovered) {
+                learnContact(discovered.contact());
+            }
+        });
     }
 
     private void onFounded(ClusterContact founded) {

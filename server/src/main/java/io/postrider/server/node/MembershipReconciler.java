@@ -32,6 +32,7 @@ final class MembershipReconciler {
     private final Replica replica;
     private final LeadershipTransfer transfer;
     private final Stopwatch failedSearchAge;
+    private @Nullable Stopwatch learnerCaughtUpAge;
     private long failedSearchPlanVersion = -1;
     private boolean isSearching;
     private boolean isStopped;
@@ -93,6 +94,9 @@ final class MembershipReconciler {
                 .filter(follower -> follower.node().isIn(replica.getMembership().learners()))
                 .findFirst()
                 .orElse(null);
+        if (learner == null) {
+            learnerCaughtUpAge = null;
+        }
         if (learner != null) {
             advanceLearner(plan, status, learner);
         } else if (voters.size() > Membership.REPLICA_COUNT) {
@@ -114,7 +118,24 @@ final class MembershipReconciler {
         NodeInfo predecessor = choosePredecessor(plan, status, node);
         if (predecessor != null && predecessor.isIn(silentNodes) && silentNodes.size() == 1) {
             removeMember(plan, predecessor);
-        } else if (learner.isCaughtUp() && silentNodes.isEmpty() && replica.promoteLearner(node.id())) {
+        } else if (learner.isCaughtUp()) {
+            promoteLearner(plan, status, node, predecessor);
+        }
+    }
+
+    private void promoteLearner(ShardPlan plan, ReplicaStatus status, NodeInfo node, @Nullable NodeInfo predecessor) {
+        if (learnerCaughtUpAge == null) {
+            learnerCaughtUpAge = new Stopwatch(loop.getRouter().getLoop());
+        }
+        // A fourth voter raises the quorum, so every member must have responded since the learner caught up.
+        long maxSilenceMs = Math.min(learnerCaughtUpAge.getElapsedMs(), SILENCE_TIMEOUT_MS);
+        if (status.followers().stream().anyMatch(follower -> follower.silenceMs() >= maxSilenceMs)) {
+            return;
+        }
+        if (predecessor != null && predecessor.id() == config.node().id()) {
+            // Transferring first keeps the time with four voters short.
+            LeadershipTransfer.resignLeadership(replica, plan);
+        } else if (replica.promoteLearner(node.id())) {
             LOGGER.info("Shard {}: promoting {}", replica.getShardId(), node.getName());
         }
     }
@@ -178,7 +199,11 @@ final class MembershipReconciler {
                 .voters());
         nodes.add(candidate);
         NodeInfo surplus = chooseSurplus(plan, status, nodes, candidate);
-        return surplus == candidate ? null : surplus;
+        // While another voter is silent the learner cannot be promoted, and it would block that voter's repair.
+        List<NodeInfo> silentNodes = listSilentNodes(status);
+        boolean isBlocked =
+                nodes.stream().anyMatch(node -> node != surplus && node != candidate && node.isIn(silentNodes));
+        return surplus == candidate || isBlocked ? null : surplus;
     }
 
     /** Returns the least fit of four nodes without which three failure domains remain. A tie goes against the newcomer. */

@@ -157,7 +157,7 @@ final class NodeAgent {
             case ClusterRequest.Discover discover -> responder.accept(discovery.onDiscover(discover));
             case ClusterRequest.ProposeFounders _
             when discovery.getContact() != null ->
-                responder.accept(new ClusterResponse.Discovered(discovery.getContact(), List.of()));
+                responder.accept(new ClusterResponse.Discovered(discovery.getContact(), List.of(), 0));
             case ClusterRequest.ProposeFounders proposal ->
                 discovery.getFormation().onProposal(proposal, responder);
             case ClusterRequest.Assign assign -> {

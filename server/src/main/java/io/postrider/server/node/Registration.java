@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Registration {
     private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
     private static final Codec<Assignment> CODEC = Codec.of(Assignment.class);
-    private static final Backoff JOIN_BACKOFF = new Backoff(50, 4000);
+    private static final Backoff JOIN_BACKOFF = new Backoff(100, 10_000);
     private static final int ESTABLISHMENT_TIMEOUT_MS = 5000;
 
     private final NodeAgent agent;
@@ -118,7 +118,7 @@ final class Registration {
 
     private void scheduleJoin(long entryVersion) {
         isJoining = true;
-        JOIN_BACKOFF.scheduleRetry(loop, joinCount++ / 2, () -> sendJoin(entryVersion));
+        JOIN_BACKOFF.scheduleRetry(loop, joinCount++, () -> sendJoin(entryVersion));
     }
 
     private void sendJoin(long entryVersion) {

@@ -11,6 +11,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -109,7 +110,7 @@ class AdmissionTest {
 
     private static Request createRequest(String name, int shardId) {
         return new DirectoryRequest.Create(
-                shardId, List.of(new DirectoryRequest.NewMailbox(name, shardId)), List.of(), null);
+                shardId, List.of(new DirectoryRequest.NewMailbox(name, shardId, RequestId.NONE)), List.of(), null);
     }
 
     private void assertRefused(Role role, int shardId, Request request, ErrorCode expected) {

@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.model.Target;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -23,6 +24,22 @@ class RepairTest {
         }
         fixture.assertThreeReplicasPerShard();
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void machineIsLostWhileReplicasMoveBetweenNodesOfOneMachine() {
+        for (long seed = 0; seed < 6; seed++) {
+            ClusterFixture fixture = new ClusterFixture(seed, 2, 1);
+            List<SimulatedMachine> machines = fixture.addSite("site-0", 3);
+            fixture.setSeeds(machines);
+            machines.forEach(machine -> machine.getNodes().getFirst().start());
+            fixture.waitUntilSettled();
+            machines.getLast().destroy();
+            fixture.addSite("site-0", 1);
+            fixture.cluster.startMachines();
+            fixture.waitUntilSettled();
+            fixture.assertThreeReplicasPerShard();
+        }
     }
 
     @Test
