@@ -20,6 +20,7 @@ no catalog, and a returned node is simply a desired voter that answers again.
 | Add learner, remove, promote (planned) | Relocating a live voter passes through two voters, and losing one machine then stops the shard. | Promote first, through four voters. Remove first only a silent voter. |
 | Promote if no voter has been silent for 2 s | The simulator promoted beside a voter that had just died; an election also resets the silence. The quorum rose to three of four. | Every member must have responded since the learner caught up. |
 | Start any relocation that improves the placement | With another voter dead, the learner could never be promoted, and it blocked the repair for ever. | While a voter is silent, only that voter can be replaced. |
+| Move a replica directly between two nodes of one machine | That machine briefly had two of four voters. The window was thought too short to matter; 2 of 8,000 simulator seeds destroyed the machine in it. | Move through a substitute on a free machine. Without one, the replica stays where it is, and repair never picks a sibling of the lost node. |
 
-One window remains. When a replica moves between two nodes of one machine, that machine has two of four voters between two
-consecutive log entries. Losing it just then needs `recover`. Joint consensus would close the window.
+One window remains: draining a single node of a machine, with no fourth machine free, still moves directly. Joint consensus
+would close it.

@@ -8,8 +8,10 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,9 +33,17 @@ final class MembershipReconciler {
     private final NodeConfig config;
     private final Replica replica;
     private final LeadershipTransfer transfer;
-    private final Stopwatch failedSearchAge;
+    private final Stopwatch lastSearchAge;
+
+    /** Desired nodes that cannot replace a voter of their own failure domain, because no other domain is free. */
+    private final Set<Long> blockedIds = new HashSet<>();
+
     private @Nullable Stopwatch learnerCaughtUpAge;
-    private long failedSearchPlanVersion = -1;
+    private long lastSearchPlanVersion = -1;
+
+    /** The voter that makes room for a desired node of its failure domain, or 0. */
+    private long displacedId;
+
     private boolean isSearching;
     private boolean isStopped;
 
@@ -50,7 +60,7 @@ final class MembershipReconciler {
         this.replica = replica;
         config = loop.getAgent().getConfig();
         transfer = new LeadershipTransfer(loop, replica, shard);
-        failedSearchAge = new Stopwatch(loop.getRouter().getLoop());
+        lastSearchAge = new Stopwatch(loop.getRouter().getLoop());
     }
 
     static List<NodeInfo> listSilentNodes(ReplicaStatus status) {
@@ -76,6 +86,7 @@ final class MembershipReconciler {
         if (plan.getDesiredLeaderId() != config.node().id()) {
             nodeIds.add(plan.getDesiredLeaderId());
         }
+        nodeIds.removeAll(blockedIds);
         if (membership.version() != plan.membership().version()
                 || membership.voters().size() > Membership.REPLICA_COUNT) {
             nodeIds.add(config.node().id());
@@ -110,7 +121,9 @@ final class MembershipReconciler {
 
     private void advanceLearner(ShardPlan plan, ReplicaStatus status, Follower learner) {
         NodeInfo node = learner.node();
-        if (learner.silenceMs() >= LEARNER_TIMEOUT_MS || !isImprovement(plan, status, node)) {
+        NodeInfo sibling = findLiveSibling(node);
+        boolean isUnsafe = sibling != null && !plan.leavingIds().contains(sibling.id());
+        if (isUnsafe || learner.silenceMs() >= LEARNER_TIMEOUT_MS || !isImprovement(plan, status, node)) {
             removeMember(plan, node);
             return;
         }
@@ -150,10 +163,11 @@ final class MembershipReconciler {
 
     private void searchCandidate(ShardPlan plan, ReplicaStatus status) {
         if (isSearching
-                || (failedSearchPlanVersion == plan.version() && failedSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) {
+                || (lastSearchPlanVersion == plan.version() && lastSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) {
             return;
         }
         List<NodeInfo> voters = replica.getMembership().voters();
+        displacedId = 0;
         boolean needsSubstitute = voters.size() < Membership.REPLICA_COUNT
                 || voters.stream()
                         .anyMatch(voter -> getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0);
@@ -161,25 +175,61 @@ final class MembershipReconciler {
             return;
         }
         isSearching = true;
-        CandidateSearch search = new CandidateSearch(
+        List<NodeInfo> desired = plan.desired().stream()
+                .sorted(Comparator.comparing(node -> blockedIds.contains(node.id())))
+                .toList();
+        if (needsSubstitute) {
+            createSearch(plan, _ -> true).findAnyNode(desired, node -> onCandidate(plan, node));
+        } else {
+            createSearch(plan, _ -> true).findNode(desired, node -> onCandidate(plan, node));
+        }
+    }
+
+    private CandidateSearch createSearch(ShardPlan plan, Predicate<NodeInfo> filter) {
+        return new CandidateSearch(
                 loop.getAgent(),
                 loop.getRouter(),
                 plan,
-                node -> !isStopped && isImprovement(plan, replica.getStatus(), node));
-        Consumer<@Nullable NodeInfo> onResult = node -> {
-            isSearching = false;
-            if (node == null) {
-                failedSearchPlanVersion = plan.version();
-                failedSearchAge.restart();
-            } else if (replica.getMembership().learners().isEmpty() && replica.addLearner(node)) {
-                LOGGER.info("Shard {}: adding {} on {}", replica.getShardId(), node.getName(), node.machine());
-            }
-        };
-        if (needsSubstitute) {
-            search.findAnyNode(plan.desired(), onResult);
-        } else {
-            search.findNode(plan.desired(), onResult);
+                node -> !isStopped && filter.test(node) && isImprovement(plan, replica.getStatus(), node));
+    }
+
+    /** Two of four voters in one failure domain would make its loss fatal, so such a replica moves through another domain. */
+    private void onCandidate(ShardPlan plan, @Nullable NodeInfo candidate) {
+        NodeInfo sibling = candidate == null ? null : findLiveSibling(candidate);
+        if (candidate == null || sibling == null) {
+            finishSearch(plan, candidate);
+            return;
         }
+        displacedId = sibling.id();
+        List<NodeInfo> intermediates = new ArrayList<>(plan.desired());
+        intermediates.addAll(plan.spares());
+        createSearch(plan, node -> findLiveSibling(node) == null).findNode(intermediates, intermediate -> {
+            if (intermediate == null) {
+                blockedIds.add(candidate.id());
+            }
+            // A drain in a cluster of three failure domains has no other way.
+            boolean isUnavoidable = intermediate == null && plan.leavingIds().contains(sibling.id());
+            finishSearch(plan, isUnavoidable ? candidate : intermediate);
+        });
+    }
+
+    private void finishSearch(ShardPlan plan, @Nullable NodeInfo node) {
+        isSearching = false;
+        lastSearchPlanVersion = plan.version();
+        lastSearchAge.restart();
+        if (node != null && replica.getMembership().learners().isEmpty() && replica.addLearner(node)) {
+            blockedIds.clear();
+            LOGGER.info("Shard {}: adding {} on {}", replica.getShardId(), node.getName(), node.machine());
+        }
+    }
+
+    /** Returns the responsive voter in the failure domain of {@code node}. */
+    private @Nullable NodeInfo findLiveSibling(NodeInfo node) {
+        List<NodeInfo> silentNodes = listSilentNodes(replica.getStatus());
+        return replica.getMembership().voters().stream()
+                .filter(voter -> config.failureDomain().isShared(voter, node) && !voter.isIn(silentNodes))
+                .findAny()
+                .orElse(null);
     }
 
     private boolean isImprovement(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
@@ -203,7 +253,11 @@ final class MembershipReconciler {
         List<NodeInfo> silentNodes = listSilentNodes(status);
         boolean isBlocked =
                 nodes.stream().anyMatch(node -> node != surplus && node != candidate && node.isIn(silentNodes));
-        return surplus == candidate || isBlocked ? null : surplus;
+        // A substitute on the machine of a lost node would keep that node from returning.
+        boolean takesDomain = surplus != null
+                && surplus.isIn(plan.desired())
+                && config.failureDomain().isShared(surplus, candidate);
+        return surplus == candidate || isBlocked || takesDomain ? null : surplus;
     }
 
     /** Returns the least fit of four nodes without which three failure domains remain. A tie goes against the newcomer. */
@@ -229,7 +283,7 @@ final class MembershipReconciler {
         if (node.isIn(listSilentNodes(status, config.settings().repairDelayMs()))) {
             return Fitness.LOST;
         }
-        if (plan.leavingIds().contains(node.id())) {
+        if (plan.leavingIds().contains(node.id()) || node.id() == displacedId) {
             return Fitness.LEAVING;
         }
         return node.isIn(plan.desired()) ? Fitness.DESIRED : Fitness.SUBSTITUTE;
