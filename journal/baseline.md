@@ -1,0 +1,27 @@
+# Baseline
+
+The tag `baseline` is commit `c6cc75fe96a4f3e6cf190c63fd2144e2fdbe3449`, the first at which `bin/verify`,
+`bin/postrider demo` and the campaign below were all seen to pass from a clean clone. Later versions are measured against it.
+
+It contains both consensus cores. The pipelined core is its default, and `-Dpostrider.raft=microraft` selects MicroRaft.
+It also has the changes of [apply-path.md](apply-path.md), because the test suite passed only after them.
+
+```sh
+bin/postrider bench campaign --mailboxes 200000 --rate 200000 --duration-seconds 30 --moves-per-minute 5000 --json
+```
+
+Each column is one run on a 32-core virtual machine that other jobs kept at a load average of 22 to 36, so the latencies
+mostly show CPU contention. `docs/performance.md` has measurements on an otherwise idle machine.
+
+| Figure | First exact run: `f184d17`, MicroRaft, all cores | `baseline`, on 12 shared cores |
+|---|---|---|
+| Exact | yes | yes |
+| Messages | 8,503,749 | 8,503,749 |
+| Handled per second | 200,036 | 203,366 |
+| Moves per minute | 5,000 | 5,098 |
+| Messages per CPU second | 19,034 | 46,195 |
+| Acknowledgement p99, ms | 140 | 454 |
+| Latency p99, ms | 186 | 984 |
+| Latency p99 while moving, ms | 332 | 1,357 |
+| Set-up, s | 8.2 | 9.4 |
+| Peak resident memory of three nodes, MiB | 9,337 | 4,859 |
