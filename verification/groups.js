@@ -1,0 +1,75 @@
+// The handler groups of the workload. Every run draws a random number, so output from a discarded run is detectable.
+
+/** Returns a group that reports each of its runs to `params.relay`, linked by a hash chain of random nonces. */
+export function defineTracer(name, version) {
+  return defineGroup(name, {
+    version,
+    createBriefcase: () => ({ runCount: 0, chain: 0, migrationCount: 0 }),
+    migrateBriefcase: (briefcase) => ({ ...briefcase, migrationCount: briefcase.migrationCount + 1 }),
+    traceRun(ctx, kind, details) {
+      const nonce = Math.floor(Math.random() * 1e9);
+      ctx.briefcase.runCount++;
+      ctx.briefcase.chain = (ctx.briefcase.chain * 48271 + nonce) % 2147483647;
+      const origin = { mailbox: ctx.mailbox, group: ctx.params.group, version: this.version };
+      ctx.send(ctx.params.relay, { ...origin, ...ctx.briefcase, nonce, kind, ...details });
+    },
+    onAttach(ctx) {
+      this.traceRun(ctx, 'attach');
+      if (ctx.params.sites) ctx.setTimer('tick-1', 500);
+    },
+    onMessage({ body, sender, sequence, offset }, ctx) {
+      this.traceRun(ctx, 'message', { body, sender, sequence, offset });
+      if (ctx.params.sites) {
+        if (sequence % 2) ctx.setTimer('watchdog', 20);
+        else ctx.cancelTimer('watchdog');
+      }
+      if (ctx.params.failurePeriod && sequence % ctx.params.failurePeriod === 0) throw new Error('permanent failure');
+      const sample = Math.random();
+      if (sample < 0.00001) for (;;);
+      if (sample < 0.0005) throw new Error('transient failure');
+    },
+    onTimer(timer, ctx) {
+      this.traceRun(ctx, 'timer', { timer });
+      if (timer === 'watchdog') return;
+      ctx.setTimer(`tick-${Number(timer.slice(5)) + 1}`, 500);
+      const { sites } = ctx.params;
+      const isMoving = Math.random() < 0.05 && ctx.nowMs < ctx.params.endMs;
+      if (isMoving) ctx.moveMailbox({ site: sites[Math.floor(Math.random() * sites.length)] });
+    },
+    onArrival(ctx) {
+      this.traceRun(ctx, 'arrival');
+    },
+    onFailover(ctx) {
+      this.traceRun(ctx, 'failover');
+    },
+    onDetach(ctx) {
+      this.traceRun(ctx, 'detach');
+    },
+  });
+}
+
+/** Forwards traces to `params.sink`, with the sender that the relay observed. */
+export const relay = defineGroup('relay', {
+  onMessage({ body, sender }, ctx) {
+    ctx.send(ctx.params.sink, { ...body, relayedFrom: sender });
+  },
+});
+
+/** Has no effects, so its commits are deferred. With `params.bucketCount`, its briefcase is large. */
+export const tally = defineGroup('tally', {
+  createBriefcase({ bucketCount }) {
+    const briefcase = { count: 0, senders: {}, nonces: [] };
+    for (let index = 0; index < bucketCount; index++) {
+      briefcase[`bucket-${index}`] = { count: 0, padding: String(index).padEnd(2048, '.') };
+    }
+    return briefcase;
+  },
+  onMessage({ body, sender, sequence }, { briefcase, params }) {
+    briefcase.senders[sender] ??= { count: 0, digest: 0 };
+    const state = briefcase.senders[sender];
+    state.count++;
+    state.digest = (state.digest * 48271 + body.instance * 1000003 + body.index * 7 + sequence) % 2147483647;
+    if (briefcase.count++ % params.noncePeriod === 0) briefcase.nonces.push(Math.floor(Math.random() * 1e9));
+    if (params.bucketCount) briefcase[`bucket-${Math.floor(sequence / 50) % params.bucketCount}`].count++;
+  },
+});

@@ -1,0 +1,216 @@
+// Usage: postrider run roles.js ROLE SETTINGS_JSON. Runs one client of the workload and prints its history.
+import { defineTracer, relay, tally } from './groups.js';
+
+const settings = JSON.parse(args[1]);
+const { prefix, sources, hot, relays, sinks } = settings;
+const CALL_OPTIONS = { timeoutMs: 240_000 };
+const ATTACH_OPTIONS = { callTimeoutMs: CALL_OPTIONS.timeoutMs };
+const BUCKET_COUNT = 8000;
+
+const pickRandom = (items) => items[Math.floor(Math.random() * items.length)];
+const isRunning = () => Date.now() < settings.endMs;
+const printRecord = (record) => console.log(JSON.stringify({ ...record, endMs: Date.now() }));
+
+/** Records the call's interval and its result or error. Returns the record. */
+function recordCall(operation, fields, call) {
+  const record = { operation, ...fields, startMs: Date.now() };
+  try {
+    record.result = call() ?? null;
+  } catch ({ code, message, retryable, outcome }) {
+    record.error = { code, message, retryable, outcome };
+  }
+  printRecord(record);
+  return record;
+}
+
+/** Repeats a call that is safe to repeat until it succeeds or fails permanently. Returns its result. */
+function retryCall(operation, fields, call) {
+  for (;;) {
+    const { result, error } = recordCall(operation, fields, call);
+    if (!error) return result;
+    if (!error.retryable) throw new Error(`${operation} failed with ${error.code}: ${error.message}`);
+    sleep(200);
+  }
+}
+
+function configureTracer(group, params, options) {
+  return { group: defineTracer(group, 1), params: { group, relay: pickRandom(relays), ...params }, ...options };
+}
+
+function createApplication() {
+  const sites = [...new Set(listNodes().map((node) => node.site))];
+  createMailboxes(sinks);
+  relays.forEach((name, index) => {
+    createMailbox(name, { groups: [{ group: relay, params: { sink: sinks[index % sinks.length] } }] });
+  });
+  createMailbox(hot);
+  attachGroup(hot, tally, { params: { bucketCount: BUCKET_COUNT, noncePeriod: 2000 }, timeoutMs: 10_000 });
+  sources.forEach((mailbox, index) => {
+    const groups = [
+      configureTracer('main', { sites, endMs: settings.endMs }),
+      { group: tally, params: { bucketCount: 0, noncePeriod: 8 } },
+    ];
+    if (index % 4 === 0) groups.push(configureTracer('rejecting', { failurePeriod: 97 }, { onError: 'deadLetter' }));
+    if (index % 4 === 1) groups.push(configureTracer('suspending', { failurePeriod: 97 }));
+    createMailbox(mailbox);
+    retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
+    attachGroup(mailbox, groups);
+  });
+  for (const mailbox of [...sinks, sources[0]]) openSubscription(mailbox, 'history').close();
+}
+
+function sendMessages() {
+  const { name, instance, mailboxes, batchSize } = settings;
+  const sender = openSender(name, CALL_OPTIONS);
+  const identity = { sender: name, instance };
+  const sequences = {};
+  for (const mailbox of mailboxes) {
+    sequences[mailbox] = retryCall('open', { ...identity, mailbox }, () => sender.getLastSequence(mailbox));
+  }
+  while (isRunning()) {
+    // A random subset lets the sender continue while other mailboxes are unavailable.
+    const targets = mailboxes.filter(() => mailboxes.length === 1 || Math.random() < 0.25);
+    const lastSequences = Object.fromEntries(targets.map((mailbox) => [mailbox, sequences[mailbox] + batchSize]));
+    printRecord({ operation: 'send', ...identity, lastSequences });
+    for (const mailbox of targets) {
+      while (sequences[mailbox] < lastSequences[mailbox]) {
+        sender.send(mailbox, { instance, index: ++sequences[mailbox] });
+      }
+    }
+    if (Math.random() < 0.3) retryCall('flush', { ...identity, lastSequences: sequences }, () => sender.flush());
+    sleep(50);
+  }
+  retryCall('flush', { ...identity, lastSequences: sequences }, () => sender.flush());
+}
+
+function pollSubscription() {
+  const { mailbox, instance } = settings;
+  const subscription = openSubscription(mailbox, 'history', CALL_OPTIONS);
+  for (;;) {
+    const messages = retryCall('poll', { mailbox, instance }, () => subscription.poll({ timeoutMs: 1000 }));
+    if (messages.length === 0 || Math.random() < 0.7) continue;
+    const { offset } = messages.at(-1);
+    retryCall('acknowledge', { mailbox, instance, offset }, () => subscription.acknowledge(offset));
+  }
+}
+
+function moveRandomMailboxes() {
+  const mailboxes = [...sources, ...relays, ...sinks, hot, `${prefix}/temporary`];
+  let nodes = [];
+  for (let index = 0; isRunning(); index++) {
+    if (index % 20 === 0) nodes = retryCall('listNodes', {}, () => listNodes(CALL_OPTIONS));
+    const mailbox = Math.random() < 0.3 ? sources[0] : pickRandom(mailboxes);
+    const { machine } = pickRandom(nodes);
+    recordCall('move', { mailbox, machine }, () => moveMailbox(mailbox, { machine }));
+    sleep(50);
+  }
+}
+
+function summarizeTally({ count, senders, nonces, ...buckets }, isFinal) {
+  const summary = { count, senders, nonceCount: nonces.length, nonces: isFinal ? nonces : nonces.slice(-4) };
+  if (!isFinal) return summary;
+  const bucketCounts = Object.entries(buckets).map(([key, bucket], index) =>
+    key === `bucket-${index}` && bucket.padding === String(index).padEnd(2048, '.') ? bucket.count : -1,
+  );
+  return { ...summary, bucketCounts };
+}
+
+function readBriefcase(mailbox, group, { waits, isFinal }) {
+  retryCall('read', { mailbox, group, waits, isFinal }, () => {
+    if (waits) waitUntilHandled(mailbox, { ...CALL_OPTIONS, onSuspended: 'report' });
+    const briefcase = getBriefcase(mailbox, group, CALL_OPTIONS);
+    return group === 'tally' ? summarizeTally(briefcase, isFinal) : briefcase;
+  });
+}
+
+function readRandomBriefcases() {
+  while (isRunning()) {
+    const mailbox = Math.random() < 0.005 ? hot : pickRandom(sources.slice(0, pickRandom([2, sources.length])));
+    const group = mailbox === hot ? 'tally' : pickRandom(['main', 'tally']);
+    readBriefcase(mailbox, group, { waits: Math.random() < 0.3, isFinal: false });
+    sleep(10);
+  }
+}
+
+function cycleGroups() {
+  for (let index = 0; isRunning(); index++) {
+    const [mailbox, group] = [pickRandom(sources), `live-${settings.name}-${index}`];
+    const configuration = configureTracer(group);
+    retryCall('attach', { mailbox, group }, () => attachGroup(mailbox, [configuration], ATTACH_OPTIONS));
+    sleep(Math.random() * 500);
+    retryCall('replace', { mailbox, group }, () => replaceGroup(mailbox, defineTracer(group, 2), ATTACH_OPTIONS));
+    sleep(Math.random() * 500);
+    retryCall('detach', { mailbox, group }, () => detachGroup(mailbox, group, CALL_OPTIONS)[mailbox]);
+  }
+}
+
+function recreateMailbox() {
+  const mailbox = `${prefix}/temporary`;
+  for (let instance = 0; isRunning(); instance++) {
+    const fields = { mailbox, group: `incarnation-${instance}` };
+    const groups = [configureTracer(fields.group)];
+    const recordExistence = (expected) =>
+      retryCall('exists', { mailbox, expected }, () => describeMailbox(mailbox, CALL_OPTIONS) !== null);
+    retryCall('create', fields, () => void createMailbox(mailbox, { ...CALL_OPTIONS, groups }));
+    recordExistence(true);
+    for (let index = 0; index < 5; index++) {
+      const body = { instance, index };
+      recordCall('sendMessage', { ...fields, body }, () => sendMessage(mailbox, body, CALL_OPTIONS));
+      sleep(Math.random() * 40);
+    }
+    retryCall('delete', fields, () => deleteMailbox(mailbox, { ...CALL_OPTIONS, allowEmpty: true }));
+    recordExistence(false);
+  }
+}
+
+/** Skips the failing message of each suspended group. Returns the number of resumed groups. */
+function resumeSuspendedGroups() {
+  const options = { ...CALL_OPTIONS, onSuspended: 'report' };
+  const suspended = retryCall('listSuspended', {}, () => waitUntilHandled([...sources, ...relays, hot], options));
+  for (const { mailbox, group } of suspended) {
+    const skip = group === 'suspending';
+    recordCall('resume', { mailbox, group }, () => resumeGroup(mailbox, group, { ...CALL_OPTIONS, skip }));
+  }
+  return suspended.length;
+}
+
+function superviseGroups() {
+  while (isRunning()) if (resumeSuspendedGroups() === 0) sleep(500);
+}
+
+function recordFinalState() {
+  while (resumeSuspendedGroups() > 0);
+  for (const mailbox of [...sources, hot]) readBriefcase(mailbox, 'tally', { waits: true, isFinal: true });
+  for (const mailbox of sources) {
+    readBriefcase(mailbox, 'main', { waits: true, isFinal: true });
+    retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
+  }
+  // The checker expects a tick after each final read.
+  const briefcases = getBriefcases(sources, 'main');
+  const deadlineMs = Date.now() + 30_000;
+  for (const mailbox of sources) {
+    const expectedRunCount = briefcases[mailbox].runCount + 6;
+    while (getBriefcase(mailbox, 'main').runCount < expectedRunCount && Date.now() < deadlineMs) sleep(100);
+    for (const { name: group } of describeMailbox(mailbox).groups.filter(({ name }) => name !== 'tally')) {
+      retryCall('detach', { mailbox, group }, () => detachGroup(mailbox, group, CALL_OPTIONS)[mailbox]);
+    }
+    retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
+  }
+  waitUntilHandled([...sources, ...relays], { ...CALL_OPTIONS, transitive: true });
+  retryCall('listDeadLetters', {}, () => listDeadLetters(`${prefix}/*`));
+  deleteDeadLetters(`${prefix}/*`);
+  for (const mailbox of sinks) sendMessage(mailbox, { kind: 'end' });
+}
+
+const roles = {
+  createApplication,
+  sendMessages,
+  pollSubscription,
+  moveRandomMailboxes,
+  readRandomBriefcases,
+  cycleGroups,
+  recreateMailbox,
+  superviseGroups,
+  recordFinalState,
+};
+roles[args[0]]();

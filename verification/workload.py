@@ -1,0 +1,130 @@
+"""Runs the workload's clients against a cluster, restarts them at random, and saves their histories."""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+COMMANDS = {
+    "script": [str(DIRECTORY.parent / "bin/postrider"), "run", str(DIRECTORY / "roles.js")],
+    "python": [sys.executable, str(DIRECTORY / "roles.py")],
+}
+COMPLETION_TIMEOUT_SECONDS = 300
+CONTROL_ROLES = 2 * ["moveRandomMailboxes", "readRandomBriefcases"] + [
+    "cycleGroups",
+    "recreateMailbox",
+    "superviseGroups",
+]
+
+
+class Workload:
+    def __init__(self, options):
+        self.options = options
+        self.processes = []
+        self.is_finished = False
+        prefix = f"check-{random.getrandbits(24):06x}"
+        self.settings = {
+            "prefix": prefix,
+            "sources": [f"{prefix}/source/{index}" for index in range(options.sources)],
+            "relays": [f"{prefix}/relay/{index}" for index in range(4)],
+            "sinks": [f"{prefix}/sink/{index}" for index in range(2)],
+            "hot": f"{prefix}/hot",
+            "endMs": int((time.time() + options.seconds) * 1000),
+        }
+
+    def is_sending(self):
+        return time.time() * 1000 < self.settings["endMs"] and not self.is_finished
+
+    def start_client(self, language, role, name, instance=0, **settings):
+        """Returns the process and the path of its history."""
+        path = self.options.output_directory / f"{name}-{instance:04}.jsonl"
+        argument = json.dumps({**self.settings, "name": name, "instance": instance, **settings})
+        environment = {"POSTRIDER_CLUSTER": self.options.cluster, "PYTHONPATH": str(DIRECTORY.parent / "python")}
+        with path.open("w") as history, path.with_suffix(".log").open("w") as log:
+            command = [*COMMANDS[language], role, argument]
+            process = subprocess.Popen(command, stdout=history, stderr=log, env={**os.environ, **environment})
+        self.processes.append(process)
+        return process, path
+
+    def run_client(self, language, role, name, instance=0, **settings):
+        process, path = self.start_client(language, role, name, instance, **settings)
+        remaining_seconds = max(0, self.settings["endMs"] / 1000 - time.time())
+        if process.wait(remaining_seconds + COMPLETION_TIMEOUT_SECONDS) != 0:
+            raise RuntimeError(f"{role} exited with {process.returncode}; see {path.with_suffix('.log')}")
+
+    def run_sender(self, language, name, **settings):
+        """Kills each instance, or leaves it running until its successor fences it."""
+        for instance in itertools.count():
+            if not self.is_sending():
+                return self.run_client(language, "sendMessages", name, instance, **settings)
+            process, path = self.start_client(language, "sendMessages", name, instance, **settings)
+            wait_until(lambda: process.poll() is not None, random.uniform(8, 30))
+            # An instance without a record may not have its generation yet, and could fence its successor.
+            if path.stat().st_size == 0 or random.random() < 0.6:
+                process.kill()
+                process.wait()
+
+    def run_subscriber(self, language, name, mailbox):
+        """Restarts the subscriber until the workload is finished."""
+        for instance in itertools.takewhile(lambda _: not self.is_finished, itertools.count()):
+            process, _ = self.start_client(language, "pollSubscription", name, instance, mailbox=mailbox)
+            wait_until(lambda: self.is_finished, random.uniform(15, 45))
+            process.kill()
+            process.wait()
+
+    def has_end_marker(self, name):
+        paths = sorted(self.options.output_directory.glob(f"{name}-*.jsonl"))
+        return any('"end"' in path.read_text() for path in paths[-2:])
+
+    def run_clients(self, executor):
+        sources, hot = self.settings["sources"], [self.settings["hot"]]
+        self.run_client("script", "createApplication", "setup")
+        executor.submit(self.run_subscriber, "python", "source-subscriber", sources[0])
+        futures = [
+            executor.submit(self.run_client, "script", role, f"{role}{index}")
+            for index, role in enumerate(CONTROL_ROLES)
+        ]
+        for language, sink in zip(COMMANDS, self.settings["sinks"]):
+            executor.submit(self.run_subscriber, language, f"{language}-subscriber", sink)
+            for suffix, mailboxes, size in [("a", sources, 1), ("b", sources, 3), ("hot", hot, self.options.hot_batch)]:
+                name = f"{language}-{suffix}"
+                futures.append(executor.submit(self.run_sender, language, name, mailboxes=mailboxes, batchSize=size))
+        for future in futures:
+            future.result()
+        self.run_client("script", "recordFinalState", "final")
+        for language in COMMANDS:
+            wait_until(lambda: self.has_end_marker(f"{language}-subscriber"), COMPLETION_TIMEOUT_SECONDS)
+
+    def record_history(self):
+        self.options.output_directory.mkdir(parents=True)
+        (self.options.output_directory / "settings.json").write_text(json.dumps(self.settings))
+        with ThreadPoolExecutor(32) as executor:
+            try:
+                self.run_clients(executor)
+            finally:
+                self.is_finished = True
+                for process in self.processes:
+                    process.kill()
+
+
+def wait_until(condition, timeout_seconds):
+    deadline = time.monotonic() + timeout_seconds
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.2)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster", help="the cluster's operator.json")
+    parser.add_argument("output_directory", type=Path, help="a new directory for the history")
+    parser.add_argument("--seconds", type=int, default=60, help="the duration of the load")
+    parser.add_argument("--sources", type=int, default=24, help="the number of traced mailboxes")
+    parser.add_argument("--hot-batch", type=int, default=500, help="messages per 50 ms from each of two hot senders")
+    Workload(parser.parse_args()).record_history()
