@@ -11,6 +11,7 @@ import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,18 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class OperationValidator {
     private OperationValidator() {}
 
-    static @Nullable Failure checkRole(Object request, Role requiredRole, Role role) {
-        return role.compareTo(requiredRole) >= 0
-                ? null
-                : new Failure(
-                        ErrorCode.UNAUTHORIZED,
-                        request.getClass().getSimpleName() + " needs the role " + requiredRole
-                                + "; the connection has the role " + role);
-    }
-
     static @Nullable Failure validate(DataRequest.OperationGroup group, Role role, RequestValidator validator) {
         Operation operation = group.operation();
-        Failure failure = checkRole(operation, getRequiredRole(operation), role);
+        Failure failure = Refusals.checkRole(operation, role, getRequiredRole(operation));
         if (failure != null) {
             return failure;
         }

@@ -13,6 +13,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import java.util.function.Consumer;
@@ -66,7 +67,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.GetReport _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
-        Failure refusal = OperationValidator.checkRole(request, requiredRole, role);
+        Failure refusal = Refusals.checkRole(request, role, requiredRole);
         if (refusal != null) {
             responder.accept(refusal);
             return;

@@ -133,7 +133,7 @@ final class PlacementCalls {
                 0,
                 placement ->
                         item.setStep(locator.createMailbox(spec, placement.assignShard(), RequestId.NONE, callback)),
-                failure -> item.setStep(locator.failUnlessExists(spec.name(), failure, callback)));
+                failure -> item.setStep(router.failUnlessExists(spec.name(), failure, callback)));
     }
 
     private record InitialCode(

@@ -41,11 +41,6 @@ public final class Locator {
         return creation;
     }
 
-    /** Ends a creation whose target cannot be resolved. Repeating a create succeeds whatever its target. */
-    public Cancellable failUnlessExists(String name, Failure failure, Consumer<@Nullable Failure> callback) {
-        return lookUpName(name, result -> callback.accept(result.location() == null ? failure : null));
-    }
-
     EventLoop getLoop() {
         return loop;
     }

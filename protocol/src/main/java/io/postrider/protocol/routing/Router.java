@@ -126,8 +126,21 @@ public final class Router implements ClusterAccess {
                 spec.target(),
                 1,
                 placement -> slot.setStep(locator.createMailbox(spec, placement.assignShard(), requestId, callback)),
-                failure -> slot.setStep(locator.failUnlessExists(spec.name(), failure, callback))));
+                failure -> slot.setStep(failUnlessExists(spec.name(), failure, callback))));
         return slot;
+    }
+
+    /**
+     * Ends a creation whose target cannot be resolved. Repeating a create succeeds whatever its target. The mailbox
+     * itself must answer, because the directory also lists names that are not yet installed.
+     */
+    public Cancellable failUnlessExists(String name, Failure failure, Consumer<@Nullable Failure> callback) {
+        return execute(
+                name,
+                0,
+                RequestId.NONE,
+                new Operation.Locate(),
+                (_, result) -> callback.accept(result instanceof Failure ? failure : null));
     }
 
     @Override

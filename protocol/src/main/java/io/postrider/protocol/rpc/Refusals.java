@@ -10,7 +10,7 @@ public final class Refusals {
     private Refusals() {}
 
     /** Returns null if {@code role} includes the rights of {@code requiredRole}. */
-    public static @Nullable Failure checkRole(Request request, Role role, Role requiredRole) {
+    public static @Nullable Failure checkRole(Object request, Role role, Role requiredRole) {
         if (role.compareTo(requiredRole) >= 0) {
             return null;
         }
