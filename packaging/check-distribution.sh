@@ -17,7 +17,7 @@ run_maven -Dquick -Dmaven.test.skip -Dmaven.main.skip -pl client -am install
 cp -R packaging/client-example "$work_directory"
 run_maven -f "$work_directory/client-example" compile dependency:build-classpath -Dmdep.outputFile=class-path.txt
 class_path=$(<"$work_directory/client-example/class-path.txt")
-if tr : '\n' <<<"$class_path" | grep -E 'org/graalvm|io/microraft|io/postrider/postrider-(core|replication|script|server)'; then
+if tr : '\n' <<<"$class_path" | grep -E 'org/graalvm|io/postrider/postrider-(core|replication|script|server)'; then
   echo "the client artifact depends on the server libraries above" >&2
   exit 1
 fi

@@ -3,9 +3,9 @@ package io.postrider.replication.host;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.replication.raft.Consensus;
 import io.postrider.replication.raft.FollowerHealth;
 import io.postrider.replication.raft.Memberships;
+import io.postrider.replication.raft.RaftCore;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.EntryIndex;
 import io.postrider.replication.store.LogPosition;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
     private final ReplicaContext context;
     private final ShardLog log;
-    private final Consensus consensus;
+    private final RaftCore consensus;
     private final Applier applier;
     private final List<Runnable> deferredProposals = new ArrayList<>();
     private long deferredBytes;
@@ -28,7 +28,7 @@ final class Proposer {
     private int transferTickCount;
     private boolean isTimeoutNowSent;
 
-    Proposer(ReplicaContext context, Consensus consensus, Applier applier) {
+    Proposer(ReplicaContext context, RaftCore consensus, Applier applier) {
         this.context = context;
         this.consensus = consensus;
         this.applier = applier;

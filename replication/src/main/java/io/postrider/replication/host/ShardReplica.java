@@ -8,8 +8,6 @@ import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.ReplicaRole;
-import io.postrider.replication.microraft.MicroRaftCore;
-import io.postrider.replication.raft.Consensus;
 import io.postrider.replication.raft.ConsensusListener;
 import io.postrider.replication.raft.FollowerHealth;
 import io.postrider.replication.raft.Memberships;
@@ -43,7 +41,7 @@ final class ShardReplica implements ConsensusListener {
     private final Compactor compactor;
     private final SnapshotServer snapshotServer;
     private @Nullable Recovery recovery;
-    private @Nullable Consensus consensus;
+    private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
     private @Nullable SnapshotDownload download;
     private boolean isClosed;
@@ -343,7 +341,7 @@ final class ShardReplica implements ConsensusListener {
 
     private void restartConsensus() {
         stopConsensus();
-        consensus = MicroRaftCore.IS_SELECTED ? new MicroRaftCore(context, this) : new RaftCore(context, this);
+        consensus = new RaftCore(context, this);
     }
 
     private void stopConsensus() {
@@ -378,9 +376,7 @@ final class ShardReplica implements ConsensusListener {
         compactor.cancelWork();
         log.setSnapshot(snapshot);
         applier.restoreSnapshot(snapshot);
-        if (MicroRaftCore.IS_SELECTED) {
-            restartConsensus();
-        }
+
         return true;
     }
 

@@ -20,7 +20,7 @@ public final class FollowerHealth {
     private int roundTripMs;
     private long matchIndex;
 
-    public FollowerHealth(ReplicaContext context, NodeInfo node) {
+    FollowerHealth(ReplicaContext context, NodeInfo node) {
         this.context = context;
         this.node = node;
         responseNanos = context.getLoop().getNanoTime();
@@ -36,11 +36,11 @@ public final class FollowerHealth {
         return matchIndex;
     }
 
-    public void setMatchIndex(long index) {
+    void setMatchIndex(long index) {
         matchIndex = index;
     }
 
-    public void onResponse(Message.Health health, long roundTripSampleMs) {
+    void onResponse(Message.Health health, long roundTripSampleMs) {
         reported = health;
         responseNanos = context.getLoop().getNanoTime();
         silentTickCount = 0;
@@ -48,7 +48,7 @@ public final class FollowerHealth {
                 Math.clamp(roundTripSampleMs, roundTripMs, context.getSettings().electionTimeoutMs());
     }
 
-    public void onTick() {
+    void onTick() {
         silentTickCount++;
         roundTripMs = roundTripMs * 7 / 8;
         System.arraycopy(recentCommitIndexes, 1, recentCommitIndexes, 0, RECENT_TICK_COUNT - 1);

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Pipelined Raft with pre-vote and check-quorum. It handles terms and votes, and is in exactly one of three roles. */
-public final class RaftCore implements Consensus {
+public final class RaftCore {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftCore.class);
 
     /** Lets the other follower notice the same disconnect before it is asked for its pre-vote. */
@@ -37,7 +37,6 @@ public final class RaftCore implements Consensus {
         becomeCandidate(isFirstVoter ? 0 : context.getSettings().heartbeatMs());
     }
 
-    @Override
     public void onMessage(Peer sender, Message.RaftMessage message, List<LogRecord> entries) {
         boolean isPreVote = message instanceof Message.VoteRequest request && request.isPreVote();
         if (message.term() > log.getTerm() && !isPreVote) {
@@ -69,7 +68,7 @@ public final class RaftCore implements Consensus {
         }
     }
 
-    @Override
+    /** Called once per heartbeat period. All replicas of a loop get the same {@code tickNumber}. */
     public void onTick(long tickNumber) {
         if (leader != null) {
             leader.onTick(tickNumber);
@@ -88,14 +87,12 @@ public final class RaftCore implements Consensus {
         }
     }
 
-    @Override
     public void onDisconnect(long nodeId) {
         if (follower != null && follower.getLeaderId() == nodeId) {
             becomeCandidate(DISCONNECT_DELAY_MS);
         }
     }
 
-    @Override
     public void onEntriesDurable() {
         if (leader != null) {
             leader.advanceCommitIndex();
@@ -104,7 +101,7 @@ public final class RaftCore implements Consensus {
         }
     }
 
-    @Override
+    /** Returns the presumed leader's node id, or 0. */
     public long getLeaderId() {
         if (leader != null) {
             return context.getNodeId();
@@ -112,27 +109,26 @@ public final class RaftCore implements Consensus {
         return follower == null ? 0 : follower.getLeaderId();
     }
 
-    @Override
+    /** Returns the last index that all members are known to have. */
     public long getReplicatedIndex() {
         return leader == null ? replicatedIndex : leader.getReplicatedIndex();
     }
 
-    @Override
+    /** Appends an entry to the log before it returns. Requires leadership. */
     public void appendEntry(RecordType type, Slice payload) {
         Objects.requireNonNull(leader).appendEntry(type, payload);
     }
 
-    @Override
+    /** Runs {@code callback} once a quorum has confirmed the leadership, which it requires. */
     public void confirmLeadership(Runnable callback) {
         Objects.requireNonNull(leader).confirmLeadership(callback);
     }
 
-    @Override
+    /** Returns the other members, or none if this replica does not lead. */
     public List<FollowerHealth> listFollowers() {
         return leader == null ? List.of() : leader.listFollowers();
     }
 
-    @Override
     public void close() {
         leaveRole();
     }

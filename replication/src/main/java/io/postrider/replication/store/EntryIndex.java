@@ -56,7 +56,8 @@ public final class EntryIndex {
         return memberships.isEmpty() ? 0 : memberships.lastKey();
     }
 
-    public @Nullable Membership findMembershipAt(long index) {
+    @Nullable
+    Membership findMembershipAt(long index) {
         Map.Entry<Long, Membership> entry = memberships.isEmpty() ? null : memberships.floorEntry(index);
         return entry == null ? null : entry.getValue();
     }

@@ -34,7 +34,6 @@ public final class NodeLauncher {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
-                "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
         Path compiler = locateGraalCompiler();
         if (Files.isDirectory(compiler)) {
