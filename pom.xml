@@ -35,7 +35,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <picocli.version>4.7.7</picocli.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1</argLine>
   </properties>
 
   <dependencies>
@@ -86,6 +86,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
+        <configuration>
+          <environmentVariables>
+            <!-- Test processes are short-lived, so optimizing compilers would take most of their CPU time. -->
+            <POSTRIDER_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Dpolyglot.engine.Compilation=false</POSTRIDER_NODE_JAVA_OPTIONS>
+          </environmentVariables>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-install-plugin</artifactId>

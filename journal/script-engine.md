@@ -64,3 +64,10 @@ not cover `Map`, `Set` and `Date`, which get a prototype whose mutators throw, o
 buffer. A deliberate `Map.prototype.set.call(constant, ...)` is not prevented; closing that would put a check in every
 `Map.set`. Each thread has one `ctx` object. A test showed that `Object.freeze(ctx)` broke other groups, so its shape is
 checked before each run.
+
+## Stopping a run: the interrupt must not come first
+
+The watchdog first requested a safepoint and interrupted the thread at once. On two cores a test then lost its source
+line. Interpreted loops poll the interrupt flag and throw an exception that `catch` and `finally` see, and the stop that
+followed had only the function as its location: 65 of 200 runs with a `try` block, and 199 of 200 with the interrupt forced
+first. The interrupt, which only regular expressions need, now follows after 2 ms of further CPU time.

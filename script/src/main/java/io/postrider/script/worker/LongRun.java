@@ -15,6 +15,7 @@ final class LongRun {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final ClassLoadingMXBean CLASS_LOADING = ManagementFactory.getClassLoadingMXBean();
     private static final long PREEMPTION_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long SAFEPOINT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(2);
     /** The first use of a built-in on a cold JVM can cost more than the whole timeout. */
     private static final long MAX_CLASS_LOADING_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -48,6 +49,9 @@ final class LongRun {
         lastCpuNs = cpuNs;
         lastClassCount = classCount;
         if (stop != null) {
+            if (elapsedNs - stoppedAtNs > SAFEPOINT_TIMEOUT_NS) {
+                monitor.interruptJavaScriptRun(runId);
+            }
             return;
         }
         int timeoutMs = monitor.getTimeoutMs();

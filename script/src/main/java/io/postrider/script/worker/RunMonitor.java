@@ -108,11 +108,21 @@ public final class RunMonitor {
         if (runId.get() != id) {
             return;
         }
-        if (!isJavaRun(id)) {
+        if (isJavaRun(id)) {
+            thread.interrupt();
+        } else {
             safepointTrigger.run();
         }
-        // For blocked Java code, and for the regular expression engine, which polls only this flag.
-        thread.interrupt();
+    }
+
+    /**
+     * Interrupts a stopped JavaScript run that reaches no safepoint: the regular expression engine polls only this
+     * flag. The safepoint goes first, because a script can catch an interrupt, and its source line is then lost.
+     */
+    synchronized void interruptJavaScriptRun(long id) {
+        if (runId.get() == id && !isJavaRun(id)) {
+            thread.interrupt();
+        }
     }
 
     private synchronized @Nullable RunStoppedError takeStopRequest(long finishedRunId) {
