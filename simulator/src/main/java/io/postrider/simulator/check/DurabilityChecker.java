@@ -2,7 +2,6 @@ package io.postrider.simulator.check;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.Property;
@@ -27,17 +26,11 @@ final class DurabilityChecker extends Checker {
     /** Finds message bodies in the raw bytes, so that the check relies on nothing that the store says. */
     @Override
     public void onDiskSynced(Host host, Slice content) {
-        byte[] bytes = content.array();
-        int lastPosition = content.offset() + content.length() - SentMessage.TAG_BYTES;
-        for (int position = content.offset(); position <= lastPosition; position++) {
-            if (bytes[position] == (byte) SentMessage.MARKER
-                    && LittleEndian.getLong(bytes, position) == SentMessage.MARKER) {
-                int messageId = LittleEndian.getInt(bytes, position + Long.BYTES);
-                syncedHostsByMessage
+        SentMessage.findIds(
+                content,
+                messageId -> syncedHostsByMessage
                         .computeIfAbsent(messageId, _ -> new BitSet())
-                        .set(host.getIndex());
-            }
-        }
+                        .set(host.getIndex()));
     }
 
     @Override

@@ -84,10 +84,10 @@ final class Link implements Peer {
             congestionEndNanos = scheduler.getNowNanos() + random.nextLong(MAX_CONGESTION_NANOS);
         }
         if (scheduler.drawChance(faults.duplication())) {
-            scheduleDelivery(deliveryNanos + random.nextLong(MAX_REORDERING_NANOS), type, frameParts);
+            scheduleDuplicate(deliveryNanos + random.nextLong(MAX_REORDERING_NANOS), type, frameParts);
         }
         if (scheduler.drawChance(faults.lateDelivery())) {
-            scheduleDelivery(
+            scheduleDuplicate(
                     deliveryNanos + scheduler.drawLogUniform(MAX_REORDERING_NANOS, MAX_LATE_DELIVERY_NANOS),
                     type,
                     frameParts);
@@ -98,6 +98,13 @@ final class Link implements Peer {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, deliveryNanos);
             scheduleDelivery(lastDeliveryNanos, type, frameParts);
         }
+    }
+
+    private void scheduleDuplicate(long timeNanos, FrameType type, Slice[] parts) {
+        if (type == FrameType.REQUEST) {
+            source.network.duplicateRequestListener.accept(concatenateParts(parts));
+        }
+        scheduleDelivery(timeNanos, type, parts);
     }
 
     /** The parts are read at delivery, which exposes a sender that modifies a slice after sending it. */

@@ -22,10 +22,6 @@ public final class SimulatedLoop implements EventLoop {
         random = scheduler.getRandom().split();
     }
 
-    public SimulatedProcess getProcess() {
-        return process;
-    }
-
     @Override
     public long getNanoTime() {
         return process.nanoTimeOrigin + scheduler.getNowNanos();

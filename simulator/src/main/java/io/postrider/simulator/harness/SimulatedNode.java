@@ -85,10 +85,6 @@ public final class SimulatedNode {
         info = new NodeInfo(info.id(), info.host(), port, info.loopCount(), info.region(), info.site(), info.machine());
     }
 
-    public List<Endpoint> getEndpoints() {
-        return endpoints;
-    }
-
     public List<SimulatedEngine> getEngines() {
         return engines;
     }

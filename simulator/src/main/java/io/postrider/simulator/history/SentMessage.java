@@ -1,19 +1,21 @@
 package io.postrider.simulator.history;
 
 import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One message and what happened to it. Its body contains its id, so that it can be recognized anywhere. */
 public final class SentMessage {
     /** Precedes the id in a body. It is unlikely to occur by chance in a log segment. */
-    public static final long MARKER = 0x9d3c_71e5_a4b8_c6f7L;
+    private static final long MARKER = 0x9d3c_71e5_a4b8_c6f7L;
 
     /** The size of the marker and the id. */
-    public static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
 
     public final int id;
     public final String mailbox;
@@ -67,6 +69,17 @@ public final class SentMessage {
                 && stored.sender().equals(seen.sender())
                 && stored.sequence() == seen.sequence()
                 && stored.acceptedAtMs() == seen.acceptedAtMs();
+    }
+
+    /** Reports the id of each message whose body occurs in {@code content}. */
+    public static void findIds(Slice content, IntConsumer consumer) {
+        byte[] bytes = content.array();
+        int lastPosition = content.offset() + content.length() - TAG_BYTES;
+        for (int position = content.offset(); position <= lastPosition; position++) {
+            if (bytes[position] == (byte) MARKER && LittleEndian.getLong(bytes, position) == MARKER) {
+                consumer.accept(LittleEndian.getInt(bytes, position + Long.BYTES));
+            }
+        }
     }
 
     /** Returns the id in {@code body}, or -1 if it is too short to have one. */

@@ -1,0 +1,20 @@
+# Bugs that the simulator found
+
+A seed reproduces its bug only on the code of that time. None of these lost or reordered an acknowledged message.
+
+| # | Seeds | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 72, 70, 41 (a third of all) | Workers kept the briefcases of deleted and departed mailboxes. | Removing a group queued the unload, and on an idle shard nothing submitted it. | Removal requests a dispatch. |
+| 2 | 102 | A shard had no leader for good after one machine was lost and one process was killed. | A learner reported the end of its recovery before that was durable. It was promoted beside a dead voter, restarted as recovering, and waited for that voter. | The report waits for the disk and the watermark. |
+| 3 | 107, 106, 526 (0.4%) | A shard kept four voters, one of them dead, and was never repaired. | A replica was moving between two nodes of one machine. The choice of the surplus voter counted the dead node's machine as a failure domain. | See 5. |
+| 4 | 909, 1629, 175 | A learner that could not be promoted blocked the repair of a dead voter. | The same kind of relocation had started while a voter was silent. | See 5. Relocation no longer blocks repair. |
+| 5 | 6723, 6524 (2 in 8,000) | The loss of one machine ended a shard's quorum for good (P4). | During a relocation within a machine, that machine held two of four voters. No single-step membership change is safe there. | Such a move goes through another machine, or does not happen. Only draining one node, with no other machine free, still has this window. |
+| 6 | 912, 1396 | A handler's send became a dead letter although its destination existed (P5). | An outbox channel that had accepted nothing expired while a full backlog refused its first message. | If the destination's mailbox id still exists, the route opens a new channel. |
+| 7 | 4093, 5814, 8207 (3 in 8,000) | An outbox never drained. | Its first effect attached a group whose namesake was detaching, and that group was paused at the outbox limit. | A detaching group is not paused while an attach is the outbox's next effect. |
+| 8 | 2093 (1 in 8,000) | One `ctx.createMailbox` created its mailbox twice (P3). | The mailbox was deleted between the effect and its repetition by a new leader. | The directory remembers the effect's request id. |
+
+Two more came from writing down the fault model, before the first run:
+
+- Replacing a live voter as remove, then promote passes through two voters, where the loss of one machine is final. The
+  order is now promote, then remove. Bug 5 is the case that this advice missed.
+- A late duplicate of a client's create request could bring a deleted mailbox back. Creates now carry a token.
