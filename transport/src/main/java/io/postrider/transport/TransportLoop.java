@@ -36,6 +36,10 @@ public final class TransportLoop implements EventLoop, Network {
     /** After this much time in tasks, the loop writes and reads before it runs more. */
     private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** See journal/scale-machines.md. */
+    private static final int BATCH_INTERVAL_MS =
+            Integer.getInteger("postrider.batchIntervalMs", Runtime.getRuntime().availableProcessors() == 1 ? 20 : 0);
+
     private final Transport transport;
     private final int index;
     private final Executor executor;
@@ -80,6 +84,11 @@ public final class TransportLoop implements EventLoop, Network {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    @Override
+    public int getBatchIntervalMs() {
+        return BATCH_INTERVAL_MS;
     }
 
     /** Discards {@code task} if the transport is closed. */

@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 final class SendLoop implements Runnable {
     private static final int MAX_BATCH_SIZE = 256;
     /** Bounds the wake-ups of this thread and of its client. The delay counts as latency. */
-    private static final long MIN_SLEEP_MICROS = 500;
+    private static final long MIN_SLEEP_MICROS = Runtime.getRuntime().availableProcessors() == 1 ? 3000 : 500;
     /** A thread that is still behind its schedule this long after the window stops, and the phase is incomplete. */
     private static final long OVERRUN_MICROS = 2 * RunClock.SECOND;
 

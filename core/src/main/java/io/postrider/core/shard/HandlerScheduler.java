@@ -43,7 +43,9 @@ final class HandlerScheduler {
         lanePolicy = new LanePolicy(leadership);
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::completeBatch));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
-        ageCheck = new DeferredTask(leadership, AGE_CHECK_INTERVAL_MS, this::commitAgedRuns);
+        // Each check that finds aged runs costs a log entry.
+        int ageCheckDelayMs = Math.max(AGE_CHECK_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
+        ageCheck = new DeferredTask(leadership, ageCheckDelayMs, this::commitAgedRuns);
     }
 
     void schedule(Mailbox mailbox) {

@@ -40,6 +40,8 @@ final class Leadership {
     private final Set<Call> calls = new LinkedHashSet<>();
     private final List<Proposal> proposals = new ArrayList<>();
     private final IntArrayList proposalBytes = new IntArrayList();
+    private final DeferredTask flush;
+    private final DeferredTask lazyFlush;
     private long bufferedBytes;
     private boolean ended;
 
@@ -64,6 +66,8 @@ final class Leadership {
         this.log = log;
         this.term = term;
         this.counters = counters;
+        flush = new DeferredTask(this, 0, this::flushProposals);
+        lazyFlush = new DeferredTask(this, 2L * context.loop().getBatchIntervalMs(), this::flushProposals);
     }
 
     boolean hasEnded() {
@@ -84,9 +88,17 @@ final class Leadership {
 
     /** Adds a command to the log entry of this loop iteration. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        if (proposals.isEmpty()) {
-            execute(this::flushProposals);
-        }
+        flush.request();
+        addCommand(command, payloadBytes, callback);
+    }
+
+    /** Adds a command that is not worth an entry of its own unless no other follows within the batch interval. */
+    void proposeLazily(Command command) {
+        lazyFlush.request();
+        addCommand(command, 0, null);
+    }
+
+    private void addCommand(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
         if (proposals.isEmpty() || proposalBytes.topInt() >= MAX_ENTRY_BYTES) {
             proposals.add(new Proposal(
                     new LogEntry(term, context.loop().getWallClockMs(), new ArrayList<>()), new ArrayList<>()));

@@ -59,7 +59,7 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     void proposeConfirmation() {
         confirmationRequested = false;
         if (!stopped) {
-            leadership.propose(new Command.ConfirmSends(
+            leadership.proposeLazily(new Command.ConfirmSends(
                     mailbox.id, mailbox.epoch, route.destination, route.id, acknowledgedSequence));
         }
     }

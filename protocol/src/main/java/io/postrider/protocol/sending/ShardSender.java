@@ -113,6 +113,11 @@ final class ShardSender {
     }
 
     private long getIntervalNs() {
+        // A caller that awaits each acknowledgement before its next message is not a stream.
+        if (context.loop.getBatchIntervalMs() > 0 && (lastMessageCount > 1 || !bytesByBatch.isEmpty())) {
+            int intervalMs = context.loop.getBatchIntervalMs();
+            return TimeUnit.MILLISECONDS.toNanos(intervalMs);
+        }
         if (bytesByBatch.isEmpty()) {
             return lastMessageCount < BUSY_MESSAGE_COUNT ? 0 : MIN_INTERVAL_NS;
         }

@@ -19,6 +19,7 @@ final class LeaderRole {
     private static final int QUORUM_TIMEOUT_COUNT = 2;
     private static final int DISK_TIMEOUT_COUNT = 4;
     private static final int IDLE_TICKS = 10;
+    private static final int MAX_DEFERRED_INTERVALS = 5;
 
     private final ReplicaContext context;
     private final ConsensusListener listener;
@@ -30,8 +31,14 @@ final class LeaderRole {
     private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
     private List<FollowerHealth> followers = List.of();
     private long lastSequence;
+    private long highestMatchIndex;
+
+    /** The voter that reached {@code highestMatchIndex} first. */
+    private long fastestNodeId;
+
     private boolean isFlushScheduled;
     private boolean isHeartbeatDue;
+    private boolean hasDeferredEntries;
     private long durableIndexAtTick;
     private int stalledTickCount;
     private int idleTickCount;
@@ -85,8 +92,13 @@ final class LeaderRole {
         Replicator replicator = findReplicator(nodeId);
         if (replicator != null) {
             replicator.onResponse(response, (getElapsedMicros() - response.sequence()) / 1000);
+            FollowerHealth health = replicator.getHealth();
+            if (health.isVoter() && health.getMatchIndex() > highestMatchIndex) {
+                highestMatchIndex = health.getMatchIndex();
+                fastestNodeId = nodeId;
+            }
             advanceCommitIndex();
-            replicator.sendNewEntries();
+            sendOrDeferEntries(replicator);
             completeConfirmations();
             listener.onFollowerProgress();
         }
@@ -156,13 +168,40 @@ final class LeaderRole {
     private void flushAppends() {
         isFlushScheduled = false;
         for (Replicator replicator : replicators) {
-            replicator.sendNewEntries();
+            sendOrDeferEntries(replicator);
             if (isHeartbeatDue) {
                 replicator.sendHeartbeat();
             }
         }
         isHeartbeatDue = false;
         completeConfirmations();
+    }
+
+    /**
+     * With a batch interval, only the faster of two followers gets each entry at once. The other gets several in one
+     * frame, which saves its packets and fsyncs.
+     */
+    private void sendOrDeferEntries(Replicator replicator) {
+        boolean isNeededForQuorum = replicators.size() != 2 || fastestNodeId == 0 || fastestNodeId == replicator.getHealth().getNode().id();
+        if (context.getLoop().getBatchIntervalMs() == 0 || isNeededForQuorum || !replicator.canDeferEntries()) {
+            replicator.sendNewEntries();
+        } else if (!hasDeferredEntries && replicator.getHealth().getMatchIndex() < log.getIndex().getLastIndex()) {
+            hasDeferredEntries = true;
+            scheduleDeferredEntries(MAX_DEFERRED_INTERVALS);
+        }
+    }
+
+    /** Sends early if an entry stays uncommitted for an interval, so that another follower overtakes a stalled one. */
+    private void scheduleDeferredEntries(int remainingIntervalCount) {
+        long lastIndex = log.getIndex().getLastIndex();
+        context.getLoop().schedule(context.getLoop().getBatchIntervalMs(), TimeUnit.MILLISECONDS, () -> {
+            if (remainingIntervalCount > 1 && !replicators.isEmpty() && log.getCommitIndex() >= lastIndex) {
+                scheduleDeferredEntries(remainingIntervalCount - 1);
+            } else {
+                hasDeferredEntries = false;
+                replicators.forEach(Replicator::sendNewEntries);
+            }
+        });
     }
 
     private void completeConfirmations() {

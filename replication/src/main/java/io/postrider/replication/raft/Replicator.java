@@ -48,6 +48,13 @@ final class Replicator {
         return confirmedSequence;
     }
 
+    /** Returns whether the member lacks less than half a frame of entries. */
+    boolean canDeferEntries() {
+        return health.getMatchIndex() >= index.getBaseIndex()
+                && index.countBytes(health.getMatchIndex(), index.getLastIndex())
+                        < context.getSettings().frameBytes() / 2;
+    }
+
     void sendHeartbeat() {
         sendAppend(Math.max(sentIndex, index.getBaseIndex()), List.of());
     }
