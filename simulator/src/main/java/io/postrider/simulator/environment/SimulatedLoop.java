@@ -14,12 +14,14 @@ public final class SimulatedLoop implements EventLoop {
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final RandomGenerator random;
+    private final int batchIntervalMs;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
     public SimulatedLoop(SimulatedProcess process) {
         this.process = process;
         scheduler = process.scheduler;
         random = scheduler.getRandom().split();
+        batchIntervalMs = random.nextInt(3) == 0 ? 20 : 0;
     }
 
     @Override
@@ -35,6 +37,12 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    /** A third of the loops batch like those of a one-core machine. */
+    @Override
+    public int getBatchIntervalMs() {
+        return batchIntervalMs;
     }
 
     /** Tasks keep their order. The random delay lets frames and timers run between them. */
