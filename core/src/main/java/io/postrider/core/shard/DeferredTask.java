@@ -14,6 +14,10 @@ final class DeferredTask {
         this.task = task;
     }
 
+    boolean isRequested() {
+        return requested;
+    }
+
     void request() {
         if (requested) {
             return;

@@ -31,6 +31,9 @@ final class Leadership {
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int COMMAND_BYTES = 48;
 
+    /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
+    private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;
+
     final ShardContext context;
     final ShardState state;
     final ReplicatedLog log;
@@ -42,7 +45,9 @@ final class Leadership {
     private final IntArrayList proposalBytes = new IntArrayList();
     private final DeferredTask flush;
     private final DeferredTask lazyFlush;
+    private final DeferredTask pacedFlush;
     private long bufferedBytes;
+    private long streamEndMs = Long.MIN_VALUE;
     private boolean ended;
 
     /** A log entry with the receivers of its commands' responses. */
@@ -67,6 +72,7 @@ final class Leadership {
         this.term = term;
         this.counters = counters;
         flush = new DeferredTask(this, 0, this::flushProposals);
+        pacedFlush = new DeferredTask(this, context.loop().getBatchIntervalMs() * 3L / 4, this::flushProposals);
         lazyFlush = new DeferredTask(this, 2L * context.loop().getBatchIntervalMs(), this::flushProposals);
     }
 
@@ -86,13 +92,16 @@ final class Leadership {
         propose(command, 0, null);
     }
 
-    /** Adds a command to the log entry of this loop iteration. Commands apply in the order of these calls. */
+    /** Adds a command to the next log entry. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        flush.request();
+        boolean isPaced = command instanceof Command.AppendRuns || command instanceof Command.Commit;
+        if (!isPaced || !pacedFlush.isRequested() || bufferedBytes + payloadBytes >= MAX_ENTRY_BYTES / 4) {
+            flush.request();
+        }
         addCommand(command, payloadBytes, callback);
     }
 
-    /** Adds a command that is not worth an entry of its own unless no other follows within the batch interval. */
+    /** Adds a command that is not worth an entry of its own unless no other follows within two batch intervals. */
     void proposeLazily(Command command) {
         lazyFlush.request();
         addCommand(command, 0, null);
@@ -173,6 +182,12 @@ final class Leadership {
     }
 
     private void flushProposals() {
+        if (bufferedBytes >= MIN_STREAM_ENTRY_BYTES) {
+            streamEndMs = getMonotonicMs() + 2L * context.loop().getBatchIntervalMs();
+        }
+        if (!proposals.isEmpty() && getMonotonicMs() < streamEndMs) {
+            pacedFlush.request();
+        }
         for (int index = 0; index < proposals.size(); index++) {
             ByteWriter writer = new ByteWriter(proposalBytes.getInt(index));
             LogEntry.CODEC.write(writer, proposals.get(index).entry());

@@ -13,11 +13,11 @@ public record MachineShare(double coreCount, long memoryBytes) {
     private static final long MAX_SERIAL_HEAP_MIB = 1 << 10;
 
     /**
-     * For nodes that outnumber the cores. The optimizing compilers would take the core from the event loops for
+     * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
      * minutes, and a small young generation keeps pauses short. See journal/scale-machines.md.
      */
     private static final List<String> SHARED_CORE_OPTIONS =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-XX:+UnlockExperimentalVMOptions", "-XX:-EnableJVMCI", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
+            List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
 
     /** Divides {@code coreCount} cores and this machine's memory, or its container's, among {@code nodeCount} nodes. */
     public static MachineShare divideMachine(int coreCount, int nodeCount) {
