@@ -160,7 +160,10 @@ final class HandoffQueue {
                 }
             }
         }
-        loop.schedule(Math.max(POLL_INTERVAL_MICROS, TimeUnit.MILLISECONDS.toMicros(loop.getBatchIntervalMs()) / 5), TimeUnit.MICROSECONDS, this::pollSegments);
+        loop.schedule(
+                Math.max(POLL_INTERVAL_MICROS, TimeUnit.MILLISECONDS.toMicros(loop.getBatchIntervalMs()) / 5),
+                TimeUnit.MICROSECONDS,
+                this::pollSegments);
     }
 
     private static final class Segment {

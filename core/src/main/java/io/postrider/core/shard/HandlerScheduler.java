@@ -44,7 +44,8 @@ final class HandlerScheduler {
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::completeBatch));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
         // Each check that finds aged runs costs a log entry.
-        int ageCheckDelayMs = Math.max(AGE_CHECK_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
+        int ageCheckDelayMs =
+                Math.max(AGE_CHECK_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
         ageCheck = new DeferredTask(leadership, ageCheckDelayMs, this::commitAgedRuns);
     }
 

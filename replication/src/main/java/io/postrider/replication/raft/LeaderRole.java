@@ -182,10 +182,13 @@ final class LeaderRole {
      * frame, which saves its packets and fsyncs.
      */
     private void sendOrDeferEntries(Replicator replicator) {
-        boolean isNeededForQuorum = replicators.size() != 2 || fastestNodeId == 0 || fastestNodeId == replicator.getHealth().getNode().id();
+        boolean isNeededForQuorum = replicators.size() != 2
+                || fastestNodeId == 0
+                || fastestNodeId == replicator.getHealth().getNode().id();
         if (context.getLoop().getBatchIntervalMs() == 0 || isNeededForQuorum || !replicator.canDeferEntries()) {
             replicator.sendNewEntries();
-        } else if (!hasDeferredEntries && replicator.getHealth().getMatchIndex() < log.getIndex().getLastIndex()) {
+        } else if (!hasDeferredEntries
+                && replicator.getHealth().getMatchIndex() < log.getIndex().getLastIndex()) {
             hasDeferredEntries = true;
             scheduleDeferredEntries(MAX_DEFERRED_INTERVALS);
         }

@@ -16,8 +16,8 @@ public record MachineShare(double coreCount, long memoryBytes) {
      * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
      * minutes, and a small young generation keeps pauses short. See journal/scale-machines.md.
      */
-    private static final List<String> SHARED_CORE_OPTIONS =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
+    private static final List<String> SHARED_CORE_OPTIONS = List.of(
+            "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
 
     /** Divides {@code coreCount} cores and this machine's memory, or its container's, among {@code nodeCount} nodes. */
     public static MachineShare divideMachine(int coreCount, int nodeCount) {
@@ -36,8 +36,10 @@ public record MachineShare(double coreCount, long memoryBytes) {
         // The rest is for message pages, socket buffers, compiled code, the page cache and other programs.
         long heapMib = Math.clamp((memoryBytes >> 20) * 3 / 8, MIN_HEAP_MIB, MAX_HEAP_MIB);
         int processorCount = Math.max(1, (int) coreCount);
-        List<String> options =
-                new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + processorCount, "-XX:MetaspaceSize=256m", "-XX:+UseCompactObjectHeaders"));
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:ActiveProcessorCount=" + processorCount,
+                "-XX:MetaspaceSize=256m",
+                "-XX:+UseCompactObjectHeaders"));
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
         }
