@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             CampaignScenario.class,
             HotMoveScenario.class,
             FailoverScenario.class,
+IsolationScenario.class,
             PeerScenario.class,
             IdleScenario.class,
             FaultsScenario.class,
