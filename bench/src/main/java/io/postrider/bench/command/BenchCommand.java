@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
             CampaignScenario.class,
             HotMoveScenario.class,
             FailoverScenario.class,
-IsolationScenario.class,
+            IsolationScenario.class,
             PeerScenario.class,
             IdleScenario.class,
             FaultsScenario.class,

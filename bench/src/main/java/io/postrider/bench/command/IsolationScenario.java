@@ -1,28 +1,28 @@
 package io.postrider.bench.command;
 
-import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
-import io.postrider.protocol.model.GroupSpec;
-import io.postrider.bench.mailbox.Groups;
-import io.postrider.bench.mailbox.Layout;
-import java.util.List;
-import io.postrider.bench.mailbox.LoadContext;
+import io.postrider.bench.campaign.PhaseRecord;
+import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.LoadResult;
-import java.util.Locale;
-import io.postrider.protocol.model.MailboxSpec;
-import java.util.Objects;
-import io.postrider.bench.campaign.PhaseRecord;
-import io.postrider.client.PostriderClient;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.RunningPhase;
-import io.postrider.protocol.client.Selector;
+import io.postrider.bench.mailbox.Groups;
+import io.postrider.bench.mailbox.Layout;
+import io.postrider.bench.mailbox.LoadContext;
+import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -61,9 +61,11 @@ final class IsolationScenario extends Scenario {
     void runScenario(BenchCluster cluster, Report report) {
         int loadRate = getRate(scaleToMachine(scaleToMachine(FULL_RATE)));
         int seconds = getDurationSeconds(5);
-        Layout layout = createCampaignLayout(cluster, Objects.requireNonNullElse(mailboxCount, scaleToMachine(FULL_MAILBOX_COUNT)));
+        Layout layout = createCampaignLayout(
+                cluster, Objects.requireNonNullElse(mailboxCount, scaleToMachine(FULL_MAILBOX_COUNT)));
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(loadRate));
-        try (Campaign campaign = Campaign.createCampaign(context, CampaignPlan.withoutMoves(layout, seed, 0), List.of())) {
+        try (Campaign campaign =
+                Campaign.createCampaign(context, CampaignPlan.withoutMoves(layout, seed, 0), List.of())) {
             campaign.runPhase(createPhase(loadRate, seconds, CampaignPlan.OUTPUT_INTERVAL), LoadObserver.NONE, _ -> {})
                     .load()
                     .addFigures(report);
@@ -73,7 +75,9 @@ final class IsolationScenario extends Scenario {
                     String handler = variant.name().toLowerCase(Locale.ROOT);
                     Progress.printLine("%s handler on %d mailboxes", handler, faultyCount);
                     runWithHandler(cluster, campaign, phase, handler, faultyCount)
-                            .addFigures(report.addRow("trials").addFigure("handler", handler).addFigure("faultyMailboxes", faultyCount));
+                            .addFigures(report.addRow("trials")
+                                    .addFigure("handler", handler)
+                                    .addFigure("faultyMailboxes", faultyCount));
                 }
             }
             campaign.checkVerdicts();
@@ -81,14 +85,22 @@ final class IsolationScenario extends Scenario {
     }
 
     /** The handler gets its first message inside the window, so the time to detect it counts. */
-    private LoadResult runWithHandler(BenchCluster cluster, Campaign campaign, LoadPhase phase, String handler, int faultyCount) {
+    private LoadResult runWithHandler(
+            BenchCluster cluster, Campaign campaign, LoadPhase phase, String handler, int faultyCount) {
         PostriderClient client = cluster.getClient();
         List<GroupSpec> groups = List.of(Groups.defineRevision(handler, faultyCount));
         List<String> names = IntStream.range(0, faultyCount)
                 .mapToObj(index -> cluster.getPrefix() + "faulty/" + index)
                 .toList();
-        client.createMailboxes(names.stream().map(name -> new MailboxSpec(name, Target.ANY, groups, null)).toList()).join();
-        Sender sender = client.openSender(cluster.getPrefix() + "faulty").join(); PhaseRecord record = campaign.runPhase(phase, LoadObserver.NONE, running -> sendMessages(sender, names, running)); sender.close().join(); client.deleteMailbox(Selector.of(names), true).join();
+        client.createMailboxes(names.stream()
+                        .map(name -> new MailboxSpec(name, Target.ANY, groups, null))
+                        .toList())
+                .join();
+        Sender sender = client.openSender(cluster.getPrefix() + "faulty").join();
+        PhaseRecord record =
+                campaign.runPhase(phase, LoadObserver.NONE, running -> sendMessages(sender, names, running));
+        sender.close().join();
+        client.deleteMailbox(Selector.of(names), true).join();
         return record.load();
     }
 

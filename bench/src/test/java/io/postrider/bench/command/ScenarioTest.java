@@ -111,13 +111,15 @@ class ScenarioTest {
         }
 
         @Test
-void servesCampaignBesideFaultyHandlers() throws IOException {
-JsonNode result = runOnCluster("isolation --variants slow,looping --faulty-mailboxes 4");
-assertThat(result.get("trials").findValues("latencySampleCount")).hasSize(2).allMatch(count -> count.asInt() > 0);
-}
+        void servesCampaignBesideFaultyHandlers() throws IOException {
+            JsonNode result = runOnCluster("isolation --variants slow,looping --faulty-mailboxes 4");
+            assertThat(result.get("trials").findValues("latencySampleCount"))
+                    .hasSize(2)
+                    .allMatch(count -> count.asInt() > 0);
+        }
 
-@Test
-void runsPeerWorkloadInBothLanguages() throws IOException {
+        @Test
+        void runsPeerWorkloadInBothLanguages() throws IOException {
             for (String language : List.of("javascript", "java")) {
                 assertThat(runOnCluster("peer --handlers " + language)
                                 .get("latencySampleCount")

@@ -26,6 +26,9 @@ public final class WorkBatch {
 
     public final List<TaskResult> results = new ArrayList<>();
 
+    /** The code whose runs the worker has found to be slow. */
+    public final List<String> slowCodeHashes = new ArrayList<>();
+
     private final List<Task> tasks = new ArrayList<>();
     private int taskCount;
 
@@ -75,6 +78,7 @@ public final class WorkBatch {
         loads.clear();
         records.truncate(0);
         results.clear();
+        slowCodeHashes.clear();
         taskCount = 0;
     }
 }

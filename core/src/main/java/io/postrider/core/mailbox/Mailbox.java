@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Mailbox {
     private static final Group[] NO_GROUPS = new Group[0];
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
-    private static final int MIN_MESSAGES_FOR_WARM_UP = 10_000;
+
     private static final int WARM_UP_SAMPLE_BYTES = 16 << 10;
 
     public final long id;
@@ -186,11 +186,11 @@ public final class Mailbox {
     }
 
     /** Returns messages with which another node can warm the groups' code, if the mailbox is busy enough to need it. */
-    public Slice copyWarmUpSample() {
+    public Slice copyWarmUpSample(int minMessageCount) {
         long messageCount = channels.asList().stream()
                 .mapToLong(Channel::getRecentMessageCount)
                 .sum();
-        return messageCount < MIN_MESSAGES_FOR_WARM_UP ? Slice.EMPTY : inbox.copyMessages(WARM_UP_SAMPLE_BYTES);
+        return messageCount < minMessageCount ? Slice.EMPTY : inbox.copyMessages(WARM_UP_SAMPLE_BYTES);
     }
 
     public Outbox getOrCreateOutbox() {

@@ -23,12 +23,14 @@ final class ArrivalServer {
     private static final long AUDIT_INTERVAL_MS = 3000;
 
     private final Leadership leadership;
+    private final HandlerScheduler scheduler;
     private final DeferredTask audit;
     private final Set<Long> queriedReservationIds = new HashSet<>();
     private long highestAuditedId;
 
-    ArrivalServer(Leadership leadership) {
+    ArrivalServer(Leadership leadership, HandlerScheduler scheduler) {
         this.leadership = leadership;
+        this.scheduler = scheduler;
         audit = new DeferredTask(leadership, AUDIT_INTERVAL_MS, this::auditReservations);
         audit.request();
     }
@@ -57,7 +59,7 @@ final class ArrivalServer {
                         ErrorCode.VETOED, "a controller refused the move of '" + request.name() + "': " + reason));
             } else {
                 leadership.prepareGroups(
-                        request.groups(), request.sampleRecords(), failure -> reserve(request, failure, responder));
+                        request.groups(), request.sampleRecords(), failure -> onPrepared(request, failure, responder));
             }
         });
     }
@@ -68,11 +70,17 @@ final class ArrivalServer {
         }
     }
 
-    private void reserve(DataRequest.Reserve request, @Nullable Failure failure, Consumer<Response> responder) {
+    private void onPrepared(DataRequest.Reserve request, @Nullable Failure failure, Consumer<Response> responder) {
         if (failure != null) {
             responder.accept(failure);
-            return;
+        } else if (request.sampleRecords().length() == 0 || request.groups().isEmpty()) {
+            reserve(request, responder);
+        } else {
+            ArrivalWarmUp.start(leadership, scheduler, request, () -> reserve(request, responder));
         }
+    }
+
+    private void reserve(DataRequest.Reserve request, Consumer<Response> responder) {
         leadership.propose(
                 new Command.ReserveMailbox(
                         request.mailboxId(), request.moveId(), request.name(), request.sourceShardId()),

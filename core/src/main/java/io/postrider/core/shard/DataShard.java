@@ -93,7 +93,7 @@ public final class DataShard implements ShardService {
                                 Arrays.stream(busiest.groups)
                                         .map(Group::getLatestDefinition)
                                         .toList(),
-                                busiest.copyWarmUpSample(),
+                                busiest.copyWarmUpSample(context.settings().busyMessageCount()),
                                 _ -> onReady.run()),
                         onReady);
     }

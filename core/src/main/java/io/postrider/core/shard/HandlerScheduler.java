@@ -1,6 +1,7 @@
 package io.postrider.core.shard;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Briefcase;
@@ -41,7 +42,7 @@ final class HandlerScheduler {
     HandlerScheduler(Leadership leadership) {
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
-        Arrays.setAll(lanes, index -> new Lane(leadership, index, this::completeBatch));
+        Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
         // Each check that finds aged runs costs a log entry.
         int ageCheckDelayMs =
@@ -63,6 +64,10 @@ final class HandlerScheduler {
             group.commitTargetOffset = offset;
             schedule(group.mailbox);
         }
+    }
+
+    void loadCode(List<GroupDefinition> definitions, Runnable onComplete) {
+        lanes[LanePolicy.SHARED_LANE].getOrOpenWorker().loadCode(definitions, onComplete);
     }
 
     void resetGroup(Group group) {
@@ -106,8 +111,8 @@ final class HandlerScheduler {
     }
 
     private Lane selectLane(Group group) {
-        if (group.slot == Group.NONE && group.laneIndex == LanePolicy.SHARED_LANE && lanePolicy.isCodeIsolated(group)) {
-            group.laneIndex = LanePolicy.getIsolatedLane(group);
+        if (group.runningLaneIndex == Group.NONE && lanePolicy.isCodeIsolated(group)) {
+            changeLane(group, LanePolicy.getIsolatedLane(group));
         }
         return lanes[group.laneIndex];
     }
@@ -120,6 +125,7 @@ final class HandlerScheduler {
             ageCheck.request();
         }
         WorkBatch batch = lane.batch;
+        batch.slowCodeHashes.forEach(lanePolicy::isolateCode);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         int resultIndex = 0;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
@@ -151,11 +157,7 @@ final class HandlerScheduler {
                 LanePolicy.adjustRunLimit(group, task, committed.completedCount());
                 changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
             }
-            case TaskResult.Deferred _ -> {
-                if (lanePolicy.isCodeIsolated(group)) {
-                    changeLane(group, LanePolicy.getIsolatedLane(group));
-                }
-            }
+            case TaskResult.Deferred _ -> {}
             case TaskResult.Preempted _ -> {
                 lanePolicy.recordLongRun(group);
                 rollBack(group);
@@ -164,8 +166,10 @@ final class HandlerScheduler {
             case TaskResult.Failed failed -> handleFailure(lane, group, task, failed);
         }
         if (group.hasWork()) {
-            lanes[group.laneIndex].enqueue(
-                    group, result instanceof TaskResult.Deferred ? Lane.Priority.DEFERRED : Lane.Priority.CONTINUING);
+            selectLane(group)
+                    .enqueue(
+                            group,
+                            result instanceof TaskResult.Deferred ? Lane.Priority.DEFERRED : Lane.Priority.CONTINUING);
         }
     }
 
@@ -213,6 +217,7 @@ final class HandlerScheduler {
         if (laneIndex != group.laneIndex) {
             rollBack(group);
             group.laneIndex = laneIndex;
+            dispatch.request();
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class Lane {
     final List<Group> taskGroups = new ArrayList<>();
 
     private final Leadership leadership;
+    private final Function<Group, Lane> laneSelector;
     private final Consumer<Lane> completionListener;
     private final TaskPlanner planner;
     private final List<ArrayDeque<Group>> queues = List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
@@ -52,9 +54,10 @@ final class Lane {
     private long roundStartMessageCount;
     private long servedMessageCount;
 
-    Lane(Leadership leadership, int index, Consumer<Lane> completionListener) {
+    Lane(Leadership leadership, int index, Function<Group, Lane> laneSelector, Consumer<Lane> completionListener) {
         this.leadership = leadership;
         this.index = index;
+        this.laneSelector = laneSelector;
         this.completionListener = completionListener;
         planner = new TaskPlanner(leadership, this);
         roundStartMessageCount = leadership.counters.acceptedMessages;
@@ -112,12 +115,16 @@ final class Lane {
         }
         batch.unloads.addAll(pendingUnloads);
         pendingUnloads.clear();
+        running = true;
+        long startMs = leadership.getMonotonicMs();
+        getOrOpenWorker().submit(batch, () -> completeBatch(startMs));
+    }
+
+    HandlerWorker getOrOpenWorker() {
         if (worker == null) {
             worker = leadership.context.engine().openWorker(index == LanePolicy.SHARED_LANE);
         }
-        running = true;
-        long startMs = leadership.getMonotonicMs();
-        worker.submit(batch, () -> completeBatch(startMs));
+        return worker;
     }
 
     void close() {
@@ -142,7 +149,13 @@ final class Lane {
                 continue;
             }
             group.queuedLaneIndex = Group.NONE;
-            WorkBatch.Task task = group.laneIndex == index ? planner.planTask(group) : null;
+            Lane selected = laneSelector.apply(group);
+            if (selected != this) {
+                // The group's code was isolated while the group was queued.
+                selected.enqueue(group, Priority.NORMAL);
+                continue;
+            }
+            WorkBatch.Task task = planner.planTask(group);
             if (task != null) {
                 group.runningLaneIndex = index;
                 taskGroups.add(group);

@@ -12,7 +12,7 @@ final class LanePolicy {
 
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
-    private static final int LONG_RUNS_TO_ISOLATE_CODE = 4;
+    private static final int LONG_RUNS_TO_ISOLATE_CODE = 2;
     private static final long LONG_RUN_WINDOW_MS = 250;
     private static final long ISOLATION_MS = 2000;
 
@@ -54,17 +54,28 @@ final class LanePolicy {
 
     /** Several long runs in quick succession isolate the code, or each of its groups would stall the shared lane once. */
     void recordLongRun(Group group) {
+        addLongRuns(group.definition.codeHash(), 1);
+    }
+
+    void isolateCode(String codeHash) {
+        addLongRuns(codeHash, LONG_RUNS_TO_ISOLATE_CODE);
+    }
+
+    private void addLongRuns(String codeHash, int runCount) {
         long nowMs = leadership.getMonotonicMs();
         historyByCodeHash.values().removeIf(history -> history.expiryMs() <= nowMs);
-        CodeHistory history = historyByCodeHash.get(group.definition.codeHash());
-        int count = history == null ? 1 : history.longRunCount() + 1;
+        CodeHistory history = historyByCodeHash.get(codeHash);
+        int count = runCount + (history == null ? 0 : Math.min(history.longRunCount(), LONG_RUNS_TO_ISOLATE_CODE));
         historyByCodeHash.put(
-                group.definition.codeHash(),
+                codeHash,
                 new CodeHistory(
                         count, nowMs + (count >= LONG_RUNS_TO_ISOLATE_CODE ? ISOLATION_MS : LONG_RUN_WINDOW_MS)));
     }
 
     boolean isCodeIsolated(Group group) {
+        if (historyByCodeHash.isEmpty()) {
+            return false;
+        }
         CodeHistory history = historyByCodeHash.get(group.definition.codeHash());
         if (history != null && history.expiryMs() <= leadership.getMonotonicMs()) {
             historyByCodeHash.remove(group.definition.codeHash());

@@ -151,11 +151,14 @@ final class Leadership {
                         (answeringId, result) -> complete.accept(() -> callback.onResult(answeringId, result))));
     }
 
-    void prepareGroups(List<GroupSpec> groups, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
-        List<GroupDefinition> definitions = groups.stream()
+    List<GroupDefinition> defineGroups(List<GroupSpec> groups) {
+        return groups.stream()
                 .map(group -> state.interner.define(group, null, context.getLimits()))
                 .toList();
-        CodePreparation.prepareGroups(context.engine(), definitions, sampleRecords, failure -> {
+    }
+
+    void prepareGroups(List<GroupSpec> groups, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
+        CodePreparation.prepareGroups(context.engine(), defineGroups(groups), sampleRecords, failure -> {
             if (!ended) {
                 callback.accept(failure);
             }

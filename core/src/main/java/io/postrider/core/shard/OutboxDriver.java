@@ -8,6 +8,7 @@ import io.postrider.core.mailbox.Route;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.CancellableSlot;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Delivers committed effects: starts a sender for each route with entries, and runs control effects one at a time. */
 final class OutboxDriver {
     private static final int CONFIRMATION_DELAY_MS = 10;
+    /** Each control effect owns this many consecutive request ids. */
+    private static final int MAX_MOVE_ATTEMPTS = 4;
 
     private final Leadership leadership;
     private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
@@ -88,7 +91,7 @@ final class OutboxDriver {
             progress.call = leadership.track(complete -> runControl(
                     mailbox,
                     control.effect(),
-                    new RequestId(-mailbox.id, sequence),
+                    new RequestId(-mailbox.id, sequence * MAX_MOVE_ATTEMPTS),
                     failure -> complete.accept(() -> leadership.propose(
                             new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure)))));
         } else if (!outbox.hasControls()) {
@@ -122,7 +125,7 @@ final class OutboxDriver {
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
         return switch (effect) {
-            case Effect.MoveMailbox move -> cluster.moveMailbox(move.mailbox(), move.target(), requestId, onResult);
+            case Effect.MoveMailbox move -> attemptMove(move, requestId, new CancellableSlot(), callback);
             case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
             case Effect.AttachGroups attach ->
                 executeOnBoundTarget(
@@ -147,6 +150,26 @@ final class OutboxDriver {
                                         : null));
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
+    }
+
+    /**
+     * Chooses a destination again after an aborted move. Attempts are not replicated: a new leader starts with the first,
+     * which is answered with its recorded result, or with {@code CANCELLED} if a later attempt has superseded it.
+     */
+    private Cancellable attemptMove(
+            Effect.MoveMailbox move, RequestId requestId, CancellableSlot slot, Consumer<@Nullable Failure> callback) {
+        RequestId nextId = new RequestId(requestId.sessionId(), requestId.sequence() + 1);
+        slot.setStep(leadership.context.cluster().moveMailbox(move.mailbox(), move.target(), requestId, (_, result) -> {
+            Failure failure = result instanceof Failure refusal ? refusal : null;
+            if (failure != null
+                    && (failure.code() == ErrorCode.MOVE_ABORTED || failure.code() == ErrorCode.CANCELLED)
+                    && nextId.sequence() % MAX_MOVE_ATTEMPTS != 0) {
+                attemptMove(move, nextId, slot, callback);
+            } else {
+                callback.accept(failure);
+            }
+        }));
+        return slot;
     }
 
     /** Commits the target's id first, so that a retry cannot act on a later mailbox of the same name. */

@@ -94,7 +94,11 @@ final class OutgoingMove {
                         leadership.context.node(),
                         groups,
                         mailbox.controller,
-                        mailbox.copyWarmUpSample()),
+                        mailbox.copyWarmUpSample(leadership.context.settings().busyMessageCount()),
+                        mailbox.getRoutes().stream()
+                                .limit(ArrivalWarmUp.MAX_DESTINATIONS)
+                                .map(route -> route.destination)
+                                .toList()),
                 this::onReserved);
         stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
     }

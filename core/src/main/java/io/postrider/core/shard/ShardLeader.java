@@ -39,7 +39,7 @@ final class ShardLeader implements ShardListener {
         outboxes = new OutboxDriver(leadership);
         cleanup = new CleanupDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, cleanup);
-        arrivals = new ArrivalServer(leadership);
+        arrivals = new ArrivalServer(leadership, scheduler);
         appends = new AppendServer(leadership, scheduler, moves);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
         reporter = new ShardReporter(leadership, moves);

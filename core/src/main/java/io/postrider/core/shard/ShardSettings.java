@@ -7,7 +7,9 @@ package io.postrider.core.shard;
  * @param commitEventCount the largest number of such runs of one group
  * @param chunkBytes the size of the chunks of moves and snapshots
  * @param sweepPeriodMs the time in which expiry counters advance by one minute
+ * @param busyMessageCount the messages in the last one to two minutes from which a move warms its destination
  */
-public record ShardSettings(int commitAgeMs, int commitEventCount, int chunkBytes, int sweepPeriodMs) {
-    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000);
+public record ShardSettings(
+        int commitAgeMs, int commitEventCount, int chunkBytes, int sweepPeriodMs, int busyMessageCount) {
+    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000, 10_000);
 }

@@ -32,7 +32,12 @@ public sealed interface DataRequest extends Request {
      */
     record Install(int directoryShardId, List<Installation> installations) implements DataRequest {}
 
-    /** Nodes only. Step 2 of a move, answered with {@code Reserved} or a refusal. */
+    /**
+     * Nodes only. Step 2 of a move, answered with {@code Reserved} or a refusal.
+     *
+     * @param sampleRecords messages that warm the groups' code; empty unless the mailbox is busy
+     * @param destinations some of the mailboxes to which the groups send
+     */
     record Reserve(
             long mailboxId,
             long moveId,
@@ -41,7 +46,8 @@ public sealed interface DataRequest extends Request {
             NodeInfo sourceNode,
             List<GroupSpec> groups,
             @Nullable String controller,
-            Slice sampleRecords)
+            Slice sampleRecords,
+            List<String> destinations)
             implements DataRequest {}
 
     /**

@@ -1,5 +1,6 @@
 package io.postrider.replication.raft;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.replication.store.LogPosition;
@@ -28,6 +29,8 @@ public final class RaftCore {
     private @Nullable CandidateRole candidate;
     private long replicatedIndex;
     private int roundTripMs;
+    /** Whether this replica may refuse one pre-vote in order to succeed the last leader itself. */
+    private boolean isSuccessor;
 
     public RaftCore(ReplicaContext context, ConsensusListener listener) {
         this.context = context;
@@ -137,6 +140,7 @@ public final class RaftCore {
         if (follower == null) {
             leaveRole();
             follower = new FollowerRole(context, listener, sender);
+            isSuccessor = isSuccessorOf(sender.getNodeId());
         }
         replicatedIndex = append.replicatedIndex();
         roundTripMs = append.roundTripMs();
@@ -150,6 +154,14 @@ public final class RaftCore {
                         && follower.getLeaderId() != sender.getNodeId()
                         && follower.getSilentTickCount() < context.getTimeoutTicks(roundTripMs));
         boolean isGranted = !hasLiveLeader && request.term() > log.getTerm() && isUpToDate(request.last());
+        if (isGranted
+                && isSuccessor
+                && !log.isRecovering()
+                && request.last().equals(log.getIndex().getLastPosition())) {
+            isSuccessor = false;
+            isGranted = false;
+            becomeCandidate(0);
+        }
         boolean isPreferred = sender.getNodeId() < context.getNodeId()
                 || !request.last().equals(log.getIndex().getLastPosition());
         if (isGranted && isPreferred && candidate != null) {
@@ -169,6 +181,14 @@ public final class RaftCore {
         context.store().runWhenDurable(() -> context.send(sender, response));
     }
 
+    /** The successor depends on the shard, which spreads the shards of a failed node over their followers. */
+    private boolean isSuccessorOf(long leaderId) {
+        List<NodeInfo> others = log.getEffectiveMembership().voters().stream()
+                .filter(voter -> voter.id() != leaderId)
+                .toList();
+        return !others.isEmpty() && others.get(log.getShardId() % others.size()).id() == context.getNodeId();
+    }
+
     private boolean isUpToDate(LogPosition last) {
         return last.isAtLeast(log.getIndex().getLastPosition()) && listener.isElectable(last);
     }
@@ -186,6 +206,7 @@ public final class RaftCore {
     }
 
     private void becomeLeader() {
+        isSuccessor = false;
         leaveRole();
         leader = new LeaderRole(context, listener);
         listener.onElected(log.getIndex().getLastIndex());

@@ -75,6 +75,7 @@ public final class WarmUp {
         }
         batch.loads.clear();
         batch.results.clear();
+        batch.slowCodeHashes.clear();
         worker.submit(batch, this::submitNextBatch);
     }
 

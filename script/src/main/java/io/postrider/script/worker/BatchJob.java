@@ -121,11 +121,22 @@ final class BatchJob implements Job {
                                     taskIndex,
                                     failure.cause,
                                     workspace.formatStack(failure.cause, failure.definition)));
-        } else if (isLate) {
+        } else if (isLate
+                || (!batch.slowCodeHashes.isEmpty()
+                        && batch.slowCodeHashes.contains(group.getDefinition().codeHash()))) {
             batch.results.add(new TaskResult.Deferred(taskIndex));
         } else {
             try {
+                SlowCodeDetector detector = workspace.slowCodeDetector;
+                int startTick = workspace.getWatchdog().getTickCount();
+                detector.beginTask(group.getDefinition());
                 runTask(workspace, task, group);
+                if (detector.endTask(
+                        group.getDefinition(),
+                        completedCount,
+                        workspace.getWatchdog().getTickCount() != startTick)) {
+                    batch.slowCodeHashes.add(group.getDefinition().codeHash());
+                }
             } catch (Throwable thrown) {
                 // The briefcase goes first, because it may be what filled the heap.
                 workspace.unloadGroup(slot);

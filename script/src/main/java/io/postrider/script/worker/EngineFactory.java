@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.value.Values;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -70,6 +71,11 @@ public final class EngineFactory {
         @Override
         public void submit(WorkBatch batch, Runnable onComplete) {
             executor.submit(new BatchJob(batch, location, () -> loop.execute(onComplete)));
+        }
+
+        @Override
+        public void loadCode(List<GroupDefinition> definitions, Runnable onComplete) {
+            executor.submit(new LoadCodeJob(definitions, () -> loop.execute(onComplete)));
         }
 
         @Override

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a definition, and runs sample messages so that its code is warm before a mailbox depends on it. */
 final class PrepareJob implements Job {
-    private static final long MAX_WARM_UP_NS = TimeUnit.MILLISECONDS.toNanos(200);
-    /** Enough to parse and specialize the code. The interpreter is then fast enough for a hot mailbox. */
-    private static final int WARM_UP_RUN_COUNT = 2000;
+    private static final long MAX_WARM_UP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Enough for the JVM to compile the parts of the interpreter that the code needs. */
+    private static final int WARM_UP_RUN_COUNT = 20_000;
 
     private final GroupDefinition definition;
     private final Slice sampleRecords;
@@ -96,7 +96,7 @@ final class PrepareJob implements Job {
             if (message.isMessage()) {
                 group.runMessage(message);
             }
-            if (runIndex % 1024 == 0) {
+            if (runIndex % 64 == 0) {
                 group.commitBriefcase();
                 group.releaseBriefcase();
             }

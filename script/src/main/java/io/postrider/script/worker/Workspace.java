@@ -13,6 +13,8 @@ final class Workspace implements AutoCloseable {
     /** Never read. Writing it keeps the compiler from removing the loads that prefetch briefcases. */
     int prefetchChecksum;
 
+    final SlowCodeDetector slowCodeDetector = new SlowCodeDetector(System::nanoTime);
+
     private final ProcessServices services;
     private final RunContext context;
     private @Nullable LiveGroup[] slots = new LiveGroup[0];
@@ -47,15 +49,18 @@ final class Workspace implements AutoCloseable {
         }
     }
 
+    LiveGroup createGroup(String mailbox, GroupDefinition definition) {
+        context.getMonitor()
+                .setTimeoutMs(Math.max(definition.timeoutMs(), services.limits().handlerTimeoutMs()));
+        return getRuntime(definition).createGroup(mailbox, definition);
+    }
+
     LiveGroup loadGroup(WorkBatch.Load load) {
         if (load.slot() >= slots.length) {
             slots = Arrays.copyOf(slots, Math.max(load.slot() + 1, slots.length * 2));
         }
         slots[load.slot()] = null;
-        context.getMonitor()
-                .setTimeoutMs(Math.max(
-                        load.definition().timeoutMs(), services.limits().handlerTimeoutMs()));
-        LiveGroup group = getRuntime(load.definition()).createGroup(load.mailbox(), load.definition());
+        LiveGroup group = createGroup(load.mailbox(), load.definition());
         group.setCommitted(load.briefcase());
         slots[load.slot()] = group;
         return group;

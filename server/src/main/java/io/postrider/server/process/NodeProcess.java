@@ -5,6 +5,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
 import io.postrider.server.http.HttpServer;
@@ -14,6 +15,7 @@ import io.postrider.server.node.NodeConfig;
 import io.postrider.server.node.NodeRuntime;
 import io.postrider.server.node.NodeSettings;
 import io.postrider.server.node.ServiceFactory;
+import io.postrider.server.warmup.MoveWarmUp;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
@@ -72,8 +74,10 @@ final class NodeProcess implements NodeMonitor {
                 cluster.failureDomain(),
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 NodeSettings.DEFAULT);
-        runtime = new NodeRuntime(config, createEnvironments(self, cluster.limits()), ServiceFactory.DEFAULT);
+        List<LoopEnvironment> environments = createEnvironments(self, cluster.limits());
+        runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
         runtime.start(failureHandler::accept);
+        startMoveWarmUp(environments.getLast(), self);
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
                 new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
@@ -149,6 +153,15 @@ final class NodeProcess implements NodeMonitor {
                     pages));
         }
         return environments;
+    }
+
+    /** Two hops link the code. A node with spare cores makes enough of them to compile the message path too. */
+    private static void startMoveWarmUp(LoopEnvironment environment, NodeInfo self) {
+        MoveWarmUp.start(environment.loop(), environment.engine(), self, self.loopCount() < 4 ? 2 : 32, result -> {
+            if (result instanceof Failure failure) {
+                LOGGER.warn("The move warm-up failed: {}", failure.message());
+            }
+        });
     }
 
     private static Executor createExecutor(String threadName) {

@@ -1,6 +1,7 @@
 package io.postrider.simulator.engine;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -57,6 +58,11 @@ final class SimulatedWorker implements HandlerWorker {
     }
 
     @Override
+    public void loadCode(List<GroupDefinition> definitions, Runnable onComplete) {
+        engine.scheduleAfterDelay(0, onComplete);
+    }
+
+    @Override
     public void close() {
         closed = true;
         engine.removeWorker(this);
@@ -82,6 +88,10 @@ final class SimulatedWorker implements HandlerWorker {
             }
             if (result != null) {
                 batch.results.add(result);
+            }
+            Slot slot = slots.get(batch.getTask(taskIndex).slot);
+            if (slot != null && scheduler.drawChance(runtime.faults.preemption())) {
+                batch.slowCodeHashes.add(slot.load.definition().codeHash());
             }
             timeSliceUsed = timeSliceUsed || scheduler.drawChance(runtime.faults.deferral());
         }

@@ -51,7 +51,8 @@ public final class RandomSpecs {
                 (int) scheduler.drawLogUniform(5, 2000),
                 (int) scheduler.drawLogUniform(1, 512),
                 scheduler.drawElement(List.of(64, 256, 1024, 1024, 16 << 10)),
-                scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)));
+                scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)),
+                scheduler.drawElement(List.of(0, 20, 10_000)));
     }
 
     private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {

@@ -12,6 +12,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -69,6 +70,25 @@ class MoveFaultsTest {
         scenario.waitUntilHandled(MAILBOX);
         assertThat(group.countRuns(Handler.ARRIVAL)).isEqualTo(30);
         assertThat(scenario.countRefusals(DataResponse.Reason.NOT_HERE)).isGreaterThanOrEqualTo(30);
+    }
+
+    @Test
+    void moveByAHandlerIsRetriedAfterItsDestinationStalls() {
+        CompletableFuture<Void> aborted = scenario.runAtStep("AbortMove", () -> {});
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> aborted.isDone()
+                        || type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve));
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.MoveMailbox(MAILBOX, Target.ofMachine(destination.getName())));
+            }
+        });
+        scenario.sendMessages(stream, 1);
+        scenario.waitUntilHandled(MAILBOX);
+        assertThat(aborted).isDone();
+        assertThat(mailbox.state.epoch).isEqualTo(2);
+        assertThat(mailbox.state.getDeadLetters()).isEmpty();
     }
 
     @Test

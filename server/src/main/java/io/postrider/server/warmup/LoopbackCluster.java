@@ -1,0 +1,186 @@
+package io.postrider.server.warmup;
+
+import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.log.PageAllocator;
+import io.postrider.core.policy.RequestValidator;
+import io.postrider.core.shard.DataShard;
+import io.postrider.core.shard.ShardContext;
+import io.postrider.core.shard.ShardSettings;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.routing.TopologySnapshot;
+import io.postrider.protocol.routing.TopologySource;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Role;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Two data shards and a router on one event loop. They share no state or connection with the node's own shards. */
+final class LoopbackCluster implements Network, Peer, TopologySource, PageAllocator {
+    static final int SHARD_COUNT = 2;
+
+    private static final int PAGE_BYTES = 64 << 10;
+    /** With these values a small mailbox warms its destination and is copied in rounds. */
+    private static final ShardSettings SETTINGS = new ShardSettings(100, 64, 512, 60_000, 0);
+
+    final Router router;
+
+    private final EventLoop loop;
+    private final NodeInfo node;
+    private final TopologySnapshot topology;
+    private final List<DataShard> leaders = new ArrayList<>();
+    private final List<LoopbackLog> logs = new ArrayList<>();
+    private final Map<String, MailboxLocation> locations = new HashMap<>();
+    private Receiver responseReceiver = (_, _) -> {};
+    private boolean closed;
+
+    LoopbackCluster(EventLoop loop, HandlerEngine engine, NodeInfo node) {
+        this.loop = loop;
+        this.node = node;
+        List<Topology.ShardEntry> entries = new ArrayList<>();
+        for (int shardId = 0; shardId < ShardIds.FIRST_DATA_SHARD + SHARD_COUNT; shardId++) {
+            entries.add(new Topology.ShardEntry(
+                    new Membership(shardId, Membership.INITIAL_VERSION, List.of(node), List.of()), node.id()));
+        }
+        topology = TopologySnapshot.EMPTY.merge(new Topology(1, Limits.DEFAULT, List.of(), entries));
+        router = new Router(loop, this, this);
+        for (int index = 0; index < SHARD_COUNT; index++) {
+            startShard(new ShardContext(
+                    ShardIds.FIRST_DATA_SHARD + index,
+                    node,
+                    loop,
+                    router,
+                    engine,
+                    (checks, callback) -> callback.accept(Collections.<@Nullable String>nCopies(checks.size(), null)),
+                    this,
+                    new RequestValidator(Limits.DEFAULT, false),
+                    SETTINGS));
+        }
+    }
+
+    void createMailbox(String name, List<GroupSpec> groups, Runnable onCreated) {
+        long mailboxId = locations.size() + 1L;
+        locations.put(name, new MailboxLocation(mailboxId, ShardIds.FIRST_DATA_SHARD, 1));
+        DataRequest.Installation installation =
+                new DataRequest.Installation(List.of(new DataRequest.NamedId(name, mailboxId)), groups, null);
+        router.callShard(
+                ShardIds.FIRST_DATA_SHARD,
+                new DataRequest.Install(ShardIds.getDirectoryShard(name), List.of(installation)),
+                _ -> onCreated.run());
+    }
+
+    void close() {
+        closed = true;
+        logs.forEach(LoopbackLog::close);
+    }
+
+    @Override
+    public void send(FrameType type, Slice... parts) {
+        RequestFrame frame = RequestFrame.CODEC.decode(parts[0]);
+        loop.execute(() -> dispatchRequest(frame, response -> {
+            Slice encoded = ResponseFrame.CODEC.encode(new ResponseFrame(frame.callId(), response));
+            loop.execute(() -> responseReceiver.onFrame(this, encoded));
+        }));
+    }
+
+    @Override
+    public boolean isWritable() {
+        return true;
+    }
+
+    @Override
+    public Role getRole() {
+        return Role.NODE;
+    }
+
+    @Override
+    public long getNodeId() {
+        return node.id();
+    }
+
+    @Override
+    public Peer getPeer(NodeInfo target, int shardId) {
+        return this;
+    }
+
+    @Override
+    public void setReceiver(FrameType type, Receiver receiver) {
+        responseReceiver = receiver;
+    }
+
+    @Override
+    public void addDisconnectListener(Consumer<Peer> listener) {}
+
+    @Override
+    public TopologySnapshot getSnapshot() {
+        return topology;
+    }
+
+    @Override
+    public void refresh(Runnable onDone) {
+        loop.execute(onDone);
+    }
+
+    @Override
+    public int getPageBytes() {
+        return PAGE_BYTES;
+    }
+
+    @Override
+    public ByteBuffer allocatePage(int byteCount) {
+        // Direct like the node's pages, so that the compiled message store sees one buffer class.
+        return ByteBuffer.allocateDirect(Math.max(byteCount, PAGE_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    public void releasePage(ByteBuffer page) {}
+
+    private void startShard(ShardContext context) {
+        DataShard leader = new DataShard(context);
+        DataShard follower = new DataShard(context);
+        LoopbackLog log = new LoopbackLog(loop, leader, follower);
+        follower.start(log);
+        leader.start(log);
+        leader.onLeadershipAcquired(LoopbackLog.TERM);
+        leaders.add(leader);
+        logs.add(log);
+    }
+
+    private void dispatchRequest(RequestFrame frame, Consumer<Response> responder) {
+        switch (frame.request()) {
+            case DataRequest request -> {
+                if (!closed) {
+                    leaders.get(frame.shardId() - ShardIds.FIRST_DATA_SHARD).onRequest(request, Role.NODE, responder);
+                }
+            }
+            case DirectoryRequest.LookUp lookUp ->
+                responder.accept(new DirectoryResponse.Locations(lookUp.names().stream()
+                        .map(name -> new DirectoryResponse.NameResult(locations.get(name), null))
+                        .toList()));
+            default -> responder.accept(Response.DONE);
+        }
+    }
+}

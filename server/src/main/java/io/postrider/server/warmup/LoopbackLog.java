@@ -1,0 +1,56 @@
+package io.postrider.server.warmup;
+
+import io.postrider.core.log.ReplicatedLog;
+import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** A log without replicas or a disk, which applies each entry in the next loop iteration. */
+final class LoopbackLog implements ReplicatedLog {
+    static final long TERM = 1;
+
+    private final EventLoop loop;
+    private final StateMachine leader;
+    private final StateMachine follower;
+    private long lastIndex;
+    private boolean closed;
+
+    LoopbackLog(EventLoop loop, StateMachine leader, StateMachine follower) {
+        this.loop = loop;
+        this.leader = leader;
+        this.follower = follower;
+    }
+
+    @Override
+    public void propose(Slice entry, @Nullable Object attachment) {
+        confirmLeadership(() -> {
+            follower.apply(++lastIndex, TERM, entry, null);
+            leader.apply(lastIndex, TERM, entry, attachment);
+        });
+    }
+
+    @Override
+    public void confirmLeadership(Runnable callback) {
+        loop.execute(() -> {
+            if (!closed) {
+                callback.run();
+            }
+        });
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return 0;
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return false;
+    }
+
+    void close() {
+        closed = true;
+        leader.onLeadershipLost();
+    }
+}

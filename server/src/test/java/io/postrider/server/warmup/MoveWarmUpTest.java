@@ -1,0 +1,33 @@
+package io.postrider.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.script.ScriptRuntime;
+import io.postrider.transport.ClusterFile;
+import io.postrider.transport.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MoveWarmUpTest {
+    @Test
+    void completesEveryHop() {
+        NodeInfo node = new NodeInfo(1, "localhost", 0, 1, "region", "site", "machine");
+        ClusterFile cluster = ClusterFile.generate(List.of(), Limits.DEFAULT, false, FailureDomain.MACHINE);
+        try (Transport transport = Transport.openClient(cluster, 1);
+                ScriptRuntime scripts = new ScriptRuntime(Limits.DEFAULT)) {
+            EventLoop loop = transport.getLoop(0);
+            CompletableFuture<OperationResult> result = new CompletableFuture<>();
+            MoveWarmUp.start(loop, scripts.createHandlerEngine(loop, node), node, 3, result::complete);
+            assertThat(result.join())
+                    .isInstanceOfSatisfying(
+                            OperationResult.Located.class,
+                            located -> assertThat(located.location().epoch()).isEqualTo(4));
+        }
+    }
+}
