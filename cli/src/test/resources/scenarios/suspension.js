@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, assertThrows, readRecorded, recorder } from './support/assertions.js';
+import { assertEqual, assertMatches, assertThrows, readRecorded, recorder, waitUntil } from './support/assertions.js';
 
 const fragile = defineGroup('check', {
   createBriefcase: () => [],
@@ -48,4 +48,12 @@ createFailingMailbox('suspension/detach');
 assertThrows(() => detachGroup('suspension/detach', 'check'), 'GROUP_SUSPENDED');
 const briefcases = detachGroup('suspension/detach', 'check', { force: true });
 assertEqual([briefcases, briefcases.unhandledCount], [{ 'suspension/detach': ['before'] }, 2]);
+
+// A delete that finds a suspended group changes nothing. One that meets a suspension later stays pending.
+createFailingMailbox('suspension/refused');
+assertEqual(assertThrows(() => deleteMailbox('suspension/refused'), 'GROUP_SUSPENDED').outcome, 'notApplied');
+createMailbox('suspension/pending', { groups: [defineGroup('check', { onDetach: () => null.member })] });
+assertEqual(assertThrows(() => deleteMailbox('suspension/pending'), 'GROUP_SUSPENDED', /has begun/).outcome, 'unknown');
+resumeGroup('suspension/pending', 'check', { skip: true });
+waitUntil(() => describeMailbox('suspension/pending') === null);
 deleteMailbox('suspension/*', { force: true });

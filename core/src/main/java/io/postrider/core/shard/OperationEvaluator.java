@@ -97,7 +97,7 @@ final class OperationEvaluator {
             case Operation.Delete delete
             when mailbox.deleting && delete.awaitResult() && !delete.force() -> {
                 Group suspended = mailbox.findSuspendedGroup();
-                yield suspended == null ? null : Failures.describeSuspension(suspended);
+                yield suspended == null ? null : Failures.describeBlockedDeletion(suspended);
             }
             case Operation.GetChannel get -> {
                 Channel channel = mailbox.channels.findBySender(get.sender());

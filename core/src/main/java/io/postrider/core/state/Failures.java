@@ -19,6 +19,15 @@ public final class Failures {
                         + error.offset() + ": " + error.message());
     }
 
+    /** A deletion cannot be cancelled once it has begun, because other groups may have run {@code onDetach}. */
+    public static Failure describeBlockedDeletion(Group group) {
+        return new Failure(
+                ErrorCode.GROUP_SUSPENDED,
+                describeSuspension(group).message()
+                        + "; the deletion has begun, and completes when the group continues",
+                true);
+    }
+
     public static Failure describeMissingGroup(Mailbox mailbox, String group) {
         return new Failure(
                 ErrorCode.GROUP_NOT_FOUND, "group '" + group + "' is not attached to '" + mailbox.name + "'");

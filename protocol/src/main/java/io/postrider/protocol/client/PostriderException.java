@@ -29,7 +29,11 @@ public class PostriderException extends RuntimeException {
 
     /** Creates an exception without a stack trace, which on the event loop would say nothing about the caller. */
     public PostriderException(Failure failure, boolean inDoubt) {
-        this(failure.code(), failure.message(), inDoubt ? Outcome.UNKNOWN : Outcome.NOT_APPLIED, false);
+        this(
+                failure.code(),
+                failure.message(),
+                inDoubt || failure.pending() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED,
+                false);
     }
 
     private PostriderException(ErrorCode code, String message, Outcome outcome, boolean withStackTrace) {
