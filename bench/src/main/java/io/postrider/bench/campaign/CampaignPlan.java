@@ -1,6 +1,7 @@
 package io.postrider.bench.campaign;
 
 import io.postrider.bench.device.DeviceModel;
+import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.bench.mailbox.Groups;
 import io.postrider.bench.mailbox.Layout;
 import io.postrider.client.PostriderClient;
@@ -16,9 +17,16 @@ import java.util.stream.IntStream;
  * @param groupCount the groups per mailbox: {@code verdict}, and copies of {@code audit}
  * @param messageBytes the approximate size of every message, or 0 for mixed sizes
  * @param attachment whether a third group is attached and detached during the load
+ * @param maxMailboxShare the largest fraction of the traffic that one mailbox gets
  */
 public record CampaignPlan(
-        Layout layout, long seed, int groupCount, int messageBytes, int movesPerMinute, Attachment attachment) {
+        Layout layout,
+        long seed,
+        int groupCount,
+        int messageBytes,
+        int movesPerMinute,
+        Attachment attachment,
+        double maxMailboxShare) {
     public static final int SITE_COUNT = 400;
     public static final int OUTPUT_INTERVAL = 100;
 
@@ -31,12 +39,12 @@ public record CampaignPlan(
 
     /** Returns the plan of the main job: two groups, mixed sizes, moves and live attachment. */
     public static CampaignPlan withMoves(Layout layout, long seed, int movesPerMinute) {
-        return new CampaignPlan(layout, seed, 2, 0, movesPerMinute, Attachment.SAME_CODE);
+        return new CampaignPlan(layout, seed, 2, 0, movesPerMinute, Attachment.SAME_CODE, ZipfTraffic.MAX_SHARE);
     }
 
     /** Returns a plan with two groups whose mailboxes the scenario itself moves and reconfigures. */
     public static CampaignPlan withoutMoves(Layout layout, long seed, int messageBytes) {
-        return new CampaignPlan(layout, seed, 2, messageBytes, 0, Attachment.NONE);
+        return new CampaignPlan(layout, seed, 2, messageBytes, 0, Attachment.NONE, ZipfTraffic.MAX_SHARE);
     }
 
     /** Creates the campaign's mailboxes with its groups and {@code additionalGroups}. */

@@ -13,7 +13,7 @@ import io.postrider.protocol.value.ValueReader;
 record CampaignWorkload(CampaignPlan plan, DeviceModel model) implements Workload<DeviceChannel> {
     @Override
     public ZipfTraffic createTraffic() {
-        return new ZipfTraffic(plan.layout().mailboxCount(), plan.seed(), 10 * RunClock.SECOND);
+        return new ZipfTraffic(plan.layout().mailboxCount(), plan.seed(), 10 * RunClock.SECOND, plan.maxMailboxShare());
     }
 
     @Override

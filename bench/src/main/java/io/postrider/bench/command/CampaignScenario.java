@@ -15,6 +15,7 @@ import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.RunningPhase;
+import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.bench.mailbox.Layout;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.bench.remote.Coordinator;
@@ -69,6 +70,13 @@ final class CampaignScenario extends Scenario {
     int outputInterval = CampaignPlan.OUTPUT_INTERVAL;
 
     @Option(
+            names = "--max-mailbox-rate",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Limit on the messages per second of one mailbox (default: 2.5%% of --rate).")
+    int maxMailboxRate = Integer.MAX_VALUE;
+
+    @Option(
             names = "--chain-length",
             paramLabel = "N",
             converter = PositiveInteger.OrZero.class,
@@ -109,7 +117,7 @@ final class CampaignScenario extends Scenario {
     void runScenario(BenchCluster cluster, Report report) {
         LoadPhase phase = createPhase(getRate(computeCampaignRate()), getDurationSeconds(60), outputInterval);
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
-        CampaignPlan plan = createPlan(cluster);
+        CampaignPlan plan = createPlan(cluster, phase.rate());
         if (runName != null) {
             new Coordinator(cluster.getClient(), runName, gate).runCampaign(plan, phase, report);
             return;
@@ -130,7 +138,7 @@ final class CampaignScenario extends Scenario {
         }
     }
 
-    private CampaignPlan createPlan(BenchCluster cluster) {
+    private CampaignPlan createPlan(BenchCluster cluster, int totalRate) {
         List<Target> locations = cluster.listLocations();
         int sites = Math.min(siteCount, getMailboxCount());
         // A device process reads the outputs of its own sites, so each site then needs its own output mailbox.
@@ -139,7 +147,14 @@ final class CampaignScenario extends Scenario {
                 cluster.getPrefix(), getMailboxCount(), sites, sendersPerMailbox, outputCount, chainLength, locations);
         CampaignPlan.Attachment attachment =
                 churn ? CampaignPlan.Attachment.NEW_CODE_EACH_TIME : CampaignPlan.Attachment.SAME_CODE;
-        return new CampaignPlan(layout, seed, groupCount, messageBytes, getMovesPerMinute(), attachment);
+        return new CampaignPlan(
+                layout,
+                seed,
+                groupCount,
+                messageBytes,
+                getMovesPerMinute(),
+                attachment,
+                Math.min(ZipfTraffic.MAX_SHARE, (double) maxMailboxRate / totalRate));
     }
 
     private List<BackgroundTask> startActivities(

@@ -103,7 +103,14 @@ final class AppendServer {
 
     private void propose(Slice runs, Consumer<Response> responder) {
         leadership.counters.acceptedBytes += runs.length();
-        leadership.propose(new Command.AppendRuns(runs), runs.length(), responder);
+        List<Integer> destinations = moves.listDestinations(runs);
+        leadership.propose(
+                new Command.AppendRuns(runs),
+                runs.length(),
+                destinations.isEmpty()
+                        ? responder
+                        : response -> responder.accept(new DataResponse.Appended(
+                                ((DataResponse.Appended) response).refusals(), destinations)));
     }
 
     /** Refuses the runs of the mailboxes that {@code isRefused} selects, and proposes the others. */

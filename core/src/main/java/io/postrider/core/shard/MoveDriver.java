@@ -2,8 +2,11 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.Departure;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Response;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -34,6 +37,22 @@ final class MoveDriver {
     @Nullable
     OutgoingMove findMove(Mailbox mailbox) {
         return servedMoves.get(mailbox.id);
+    }
+
+    /** Returns the destination shards of the moving mailboxes that have a run in {@code runs}. */
+    List<Integer> listDestinations(Slice runs) {
+        if (servedMoves.isEmpty()) {
+            return List.of();
+        }
+        Set<Integer> shardIds = new LinkedHashSet<>();
+        int end = runs.offset() + runs.length();
+        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+            OutgoingMove move = servedMoves.get(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
+            if (move != null) {
+                shardIds.add(move.destinationShardId);
+            }
+        }
+        return List.copyOf(shardIds);
     }
 
     List<OutgoingMove> listMoves() {

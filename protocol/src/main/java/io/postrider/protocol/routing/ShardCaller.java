@@ -36,6 +36,11 @@ public final class ShardCaller {
         return getRoute(shardId).callLeader(request, callback);
     }
 
+    /** Opens the connection to the leader of {@code shardId} ahead of the first call. */
+    public void connectToShard(int shardId) {
+        getRoute(shardId).connectToLeader();
+    }
+
     /** Also retries, with backoff, after each failure for which {@code retryCondition} holds. */
     public Cancellable callWithRetry(
             int shardId, Request request, Predicate<Failure> retryCondition, Consumer<Response> callback) {

@@ -1,6 +1,7 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.EventLoop;
@@ -54,6 +55,13 @@ final class ShardRoute implements LeaderTracker.Listener {
         transmitUnsentCalls();
         scheduleCheck();
         return call;
+    }
+
+    void connectToLeader() {
+        if (calls.isEmpty() && tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) == null) {
+            ShardCall ping = callLeader(new ClusterRequest.Ping(), _ -> {});
+            loop.schedule(RETRANSMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS, ping::cancel);
+        }
     }
 
     void onDisconnect(Peer peer) {

@@ -7,8 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link DataRequest}. */
 public sealed interface DataResponse extends Response {
-    /** Every run that is not listed is saved in full. */
-    record Appended(List<RunRefusal> refusals) implements DataResponse {}
+    /**
+     * Every run that is not in {@code refusals} is saved in full.
+     *
+     * @param destinationShardIds where mailboxes of the batch are about to move, so that the sender can connect early
+     */
+    record Appended(List<RunRefusal> refusals, List<Integer> destinationShardIds) implements DataResponse {
+        public Appended(List<RunRefusal> refusals) {
+            this(refusals, List.of());
+        }
+    }
 
     /** One result for each item, in the order of the request. */
     record Executed(List<OperationResult> results) implements DataResponse {}

@@ -62,8 +62,9 @@ final class AppendBatch {
     void deliverResponse(SendContext context, Response response) {
         boolean retransmitted = Objects.requireNonNull(call).isRetransmitted();
         Int2ObjectOpenHashMap<DataResponse.RunRefusal> refusals = new Int2ObjectOpenHashMap<>(0);
-        if (!(response instanceof Failure)) {
-            ((DataResponse.Appended) response).refusals().forEach(refusal -> refusals.put(refusal.runIndex(), refusal));
+        if (response instanceof DataResponse.Appended appended) {
+            appended.destinationShardIds().forEach(context.shards::connectToShard);
+            appended.refusals().forEach(refusal -> refusals.put(refusal.runIndex(), refusal));
         }
         for (int index = 0; index < runCount; index++) {
             if (index % SendContext.PREFETCH_COUNT == 0) {
