@@ -51,7 +51,11 @@ final class Leadership {
     private boolean ended;
 
     /** A log entry with the receivers of its commands' responses. */
-    record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {}
+    record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {
+        Proposal withTime(long timeMs) {
+            return new Proposal(new LogEntry(entry.term(), timeMs, entry.commands()), callbacks);
+        }
+    }
 
     /** A task or call that is cancelled when the term ends. */
     private final class Call implements Cancellable {
@@ -109,8 +113,7 @@ final class Leadership {
 
     private void addCommand(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
         if (proposals.isEmpty() || proposalBytes.topInt() >= MAX_ENTRY_BYTES) {
-            proposals.add(new Proposal(
-                    new LogEntry(term, context.loop().getWallClockMs(), new ArrayList<>()), new ArrayList<>()));
+            proposals.add(new Proposal(new LogEntry(term, 0, new ArrayList<>()), new ArrayList<>()));
             proposalBytes.push(COMMAND_BYTES);
         }
         proposals.getLast().entry().commands().add(command);
@@ -193,6 +196,8 @@ final class Leadership {
         }
         for (int index = 0; index < proposals.size(); index++) {
             ByteWriter writer = new ByteWriter(proposalBytes.getInt(index));
+            // Timers count from the entry's time, which therefore must not precede any of its commands.
+            proposals.set(index, proposals.get(index).withTime(context.loop().getWallClockMs()));
             LogEntry.CODEC.write(writer, proposals.get(index).entry());
             log.propose(writer.toSlice(), proposals.get(index));
         }
