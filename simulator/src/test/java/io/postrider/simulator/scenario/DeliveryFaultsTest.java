@@ -10,6 +10,8 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.SimulatedNetwork;
@@ -108,8 +110,9 @@ class DeliveryFaultsTest {
         SendStream refused = stream.sender.getStream("alerts");
         scenario.sendMessages(refused, 1);
         long ownerNodeId = owner.getNodes().getFirst().getInfo().id();
-        SimulatedNetwork.FrameFilter filter =
-                (from, to, _, _, _) -> from.getNodeId() != ownerNodeId || to != stream.sender.client.endpoint();
+        SimulatedNetwork.FrameFilter filter = (from, _, type, frame, _) -> from.getNodeId() != ownerNodeId
+                || type != FrameType.RESPONSE
+                || !(ResponseFrame.CODEC.decode(frame).response() instanceof DataResponse.Appended);
         cluster.getNetwork().addFilter(filter);
         SentMessage inDoubt = stream.sendMessage(20);
         refused.sendMessage(3000);

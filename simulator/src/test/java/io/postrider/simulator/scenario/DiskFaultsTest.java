@@ -116,8 +116,9 @@ class DiskFaultsTest {
         scenario.startTraffic(stream, 5000);
         disks.forEach(disk -> disk.limitFreeBytes(0));
         scenario.scheduler.runFor(5000);
-        assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
-        assertThat(stream.getUnansweredCount()).isPositive();
+        // The first disks that run out stop the shard, so another may keep a spare segment.
+        assertThat(disks).anyMatch(disk -> disk.getRefusedWriteCount() > 0);
+        assertThat(stream.getUnansweredCount()).isGreaterThan(100);
         assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
     }
 
