@@ -133,7 +133,7 @@ public final class Inbox {
         long endOffset = fromOffset;
         int length = 0;
         while (endOffset < nextOffset && length < maxBytes) {
-            length += store.getLength(getReference(endOffset++));
+            length += store.prefetchRecord(getReference(endOffset++));
         }
         ByteWriter records = new ByteWriter(length);
         for (long offset = fromOffset; offset < endOffset; offset++) {

@@ -32,6 +32,9 @@ public final class MessageStore {
     private long liveBytes;
     private boolean pinned;
 
+    /** Keeps the compiler from removing the prefetching loads. */
+    long checksum;
+
     private static final class Page {
         final int index;
         final ByteBuffer buffer;
@@ -81,6 +84,15 @@ public final class MessageStore {
     public int getLength(long reference) {
         int length = (int) reference & FIELD_MASK;
         return length != 0 ? length : getPage(reference).usedBytes;
+    }
+
+    /** Reads the first and last bytes of a record, so that a loop can overlap its cache misses, and returns its length. */
+    int prefetchRecord(long reference) {
+        int length = getLength(reference);
+        int position = getPosition(reference);
+        ByteBuffer buffer = getPage(reference).buffer;
+        checksum += buffer.get(position) + buffer.get(position + length / 2) + buffer.get(position + length - 1);
+        return length;
     }
 
     public boolean isMessage(long reference) {

@@ -27,7 +27,11 @@ public final class Prefetcher {
         }
         for (int index = 0; index < count; index++) {
             Mailbox mailbox = mailboxes[index];
-            sum += mailbox == null ? 0 : mailbox.inbox.prefetch(mailbox.inbox.getNextOffset());
+            if (mailbox != null) {
+                Channel channel = mailbox.lastUsedChannel;
+                sum += mailbox.inbox.prefetch(mailbox.inbox.getNextOffset())
+                        + (channel == null ? 0 : channel.sender.encodedName().length);
+            }
         }
         checksum = sum;
     }
@@ -43,7 +47,7 @@ public final class Prefetcher {
             if (mailbox != null) {
                 sum += mailbox.inbox.prefetch(mailbox.inbox.getNextOffset() - 1) + mailbox.getOutboxBytes();
                 for (Group group : mailbox.groups) {
-                    sum += group.executedOffset + group.version + group.mailbox.epoch;
+                    sum += group.laneIndex + group.stepEndOffset + group.version + (group.error == null ? 0 : 1);
                 }
             }
         }

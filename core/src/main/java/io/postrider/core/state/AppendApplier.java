@@ -21,6 +21,7 @@ final class AppendApplier {
     private final ShardState state;
     private final Prefetcher prefetcher = new Prefetcher();
     private final int[] runPositions = new int[Prefetcher.BATCH_SIZE];
+    private final long[] mailboxIds = new long[Prefetcher.BATCH_SIZE];
 
     AppendApplier(ShardState state) {
         this.state = state;
@@ -35,15 +36,14 @@ final class AppendApplier {
         for (int position = runs.offset(), runIndex = 0; position < end; ) {
             int count = 0;
             for (; position < end && count < mailboxes.length; position = MessageRun.findEnd(array, position)) {
+                mailboxIds[count] = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
                 runPositions[count++] = position;
             }
-            for (int index = 0; index < count; index++) {
-                mailboxes[index] =
-                        state.findForUpdate(LittleEndian.getLong(array, runPositions[index] + MessageRun.MAILBOX_ID));
-            }
+            state.findMailboxes(mailboxIds, count, mailboxes);
             prefetcher.prefetchForAppend(mailboxes, count);
             for (int index = 0; index < count; index++) {
-                RunRefusal refusal = applyRun(mailboxes[index], array, runPositions[index], runIndex++);
+                RunRefusal refusal =
+                        applyRun(state.prepareUpdate(mailboxes[index]), array, runPositions[index], runIndex++);
                 if (refusal != null) {
                     refusals = refusals == null ? new ArrayList<>() : refusals;
                     refusals.add(refusal);

@@ -31,11 +31,13 @@ final class CommitApplier {
     int prefetch(List<Command> commands, int fromIndex) {
         int count = Math.min(Prefetcher.BATCH_SIZE, commands.size() - fromIndex);
         @Nullable Mailbox[] mailboxes = new Mailbox[count];
+        long[] mailboxIds = new long[count];
         for (int index = 0; index < count; index++) {
             if (commands.get(fromIndex + index) instanceof Command.Commit commit) {
-                mailboxes[index] = state.findMailbox(commit.run().mailboxId());
+                mailboxIds[index] = commit.run().mailboxId();
             }
         }
+        state.findMailboxes(mailboxIds, count, mailboxes);
         prefetcher.prefetchBriefcases(mailboxes, count);
         return fromIndex + count;
     }

@@ -10,7 +10,6 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,7 +47,7 @@ public final class ShardState {
     @Nullable
     SnapshotWriter openSnapshot;
 
-    private final Long2ObjectOpenHashMap<Mailbox> mailboxes = new Long2ObjectOpenHashMap<>();
+    private final MailboxTable mailboxes = new MailboxTable();
     // A cache of recent departures. It affects only how quickly a sender finds a mailbox.
     private final Long2ObjectLinkedOpenHashMap<MailboxLocation> hints = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -74,10 +73,20 @@ public final class ShardState {
         return new MailboxLocation(mailbox.id, shardId, mailbox.epoch);
     }
 
+    /** Looks up the first {@code count} of {@code mailboxIds}, faster than one at a time. */
+    void findMailboxes(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
+        mailboxes.getAll(mailboxIds, count, results);
+    }
+
     /** Every command obtains its mailbox here, so that an open snapshot can capture the mailbox before it changes. */
     @Nullable
     Mailbox findForUpdate(long mailboxId) {
-        Mailbox mailbox = mailboxes.get(mailboxId);
+        return prepareUpdate(mailboxes.get(mailboxId));
+    }
+
+    /** The second half of {@link #findForUpdate}, for a mailbox that has been looked up. */
+    @Nullable
+    Mailbox prepareUpdate(@Nullable Mailbox mailbox) {
         if (openSnapshot != null && mailbox != null) {
             openSnapshot.captureMailbox(mailbox);
         }

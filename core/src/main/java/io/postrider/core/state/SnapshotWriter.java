@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.core.mailbox.MailboxWriter;
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     private final long[] mailboxIds;
     private final ArrayDeque<ItemSource> captured = new ArrayDeque<>();
     private final MailboxWriter mailboxWriter;
+    private final Prefetcher prefetcher = new Prefetcher();
     private int nextMailboxIndex;
 
     private interface ItemSource {
@@ -57,6 +59,9 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 new ByteWriter(Math.min(chunkBytes + chunkBytes / 8, 512 * (1 + Math.min(mailboxIds.length, 1024))));
         while (chunk.getSize() < chunkBytes && (!captured.isEmpty() || nextMailboxIndex < mailboxIds.length)) {
             if (captured.isEmpty()) {
+                if (nextMailboxIndex % Prefetcher.BATCH_SIZE == 0) {
+                    prefetchMailboxes();
+                }
                 Mailbox mailbox = state.findMailbox(mailboxIds[nextMailboxIndex++]);
                 if (mailbox != null) {
                     captureMailbox(mailbox);
@@ -72,6 +77,15 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     public void close() {
         state.openSnapshot = null;
         state.store.setPinned(false);
+    }
+
+    private void prefetchMailboxes() {
+        int count = Math.min(Prefetcher.BATCH_SIZE, mailboxIds.length - nextMailboxIndex);
+        @Nullable Mailbox[] mailboxes = new Mailbox[count];
+        state.findMailboxes(
+                Arrays.copyOfRange(mailboxIds, nextMailboxIndex, nextMailboxIndex + count), count, mailboxes);
+        prefetcher.prefetchForAppend(mailboxes, count);
+        prefetcher.prefetchBriefcases(mailboxes, count);
     }
 
     void captureMailbox(Mailbox mailbox) {
