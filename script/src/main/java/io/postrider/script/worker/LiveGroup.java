@@ -26,6 +26,9 @@ public abstract class LiveGroup {
     private final GroupDefinition definition;
     private @Nullable BriefcaseChange committed;
 
+    /** Whether no other thread refers to the bytes of {@link #committed}, so that they may be overwritten. */
+    private boolean ownsCommitted;
+
     protected LiveGroup(GroupDefinition definition) {
         this.definition = definition;
     }
@@ -75,6 +78,7 @@ public abstract class LiveGroup {
 
     protected final void setCommitted(@Nullable BriefcaseChange briefcase) {
         committed = briefcase;
+        ownsCommitted = false;
     }
 
     /** Returns the encoded briefcase {@code value} as a complete change, or null if it equals the committed one. */
@@ -82,10 +86,18 @@ public abstract class LiveGroup {
         if (committed instanceof BriefcaseChange.Whole whole && Arrays.equals(whole.value(), value)) {
             return null;
         }
-        committed = value.length > LARGE_BRIEFCASE_BYTES && value[0] == ValueTag.OBJECT
-                ? splitFields(value)
-                : new BriefcaseChange.Whole(value);
-        return committed;
+        if (value.length > LARGE_BRIEFCASE_BYTES) {
+            setCommitted(value[0] == ValueTag.OBJECT ? splitFields(value) : new BriefcaseChange.Whole(value));
+            return committed;
+        }
+        // Retaining each new value would make every young collection copy the briefcases of all active groups.
+        if (ownsCommitted && committed instanceof BriefcaseChange.Whole whole && whole.value().length == value.length) {
+            System.arraycopy(value, 0, whole.value(), 0, value.length);
+        } else {
+            committed = new BriefcaseChange.Whole(value.clone());
+            ownsCommitted = true;
+        }
+        return new BriefcaseChange.Whole(value);
     }
 
     private static BriefcaseChange splitFields(byte[] value) {
