@@ -1,6 +1,7 @@
 package io.postrider.replication.snapshot;
 
 import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.Membership;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.store.SnapshotInfo;
@@ -11,6 +12,7 @@ public final class Compactor {
     /** Bounds the entry index, which takes about 60 bytes of heap per entry. */
     private static final int MAX_ENTRY_COUNT = 500_000;
 
+    private static final int LOG_BYTES_FACTOR = 16;
     private static final int PINNED_BYTES_FACTOR = 4;
     private static final int IDLE_TICKS = 200;
     private static final int MIN_RETRY_TICKS = 10;
@@ -21,6 +23,11 @@ public final class Compactor {
     private @Nullable SnapshotWriter writer;
     private @Nullable Relocation relocation;
     private long neededIndex;
+    private long storeThresholdBytes;
+
+    /** Keeps the replicas of a shard, and shards with equal traffic, from taking their snapshots at the same time. */
+    private int jitterPercent = 100;
+
     private long damagedIndex = -1;
     private int writingTickCount;
     private int retryTickCount;
@@ -51,6 +58,7 @@ public final class Compactor {
         idleTickCount = stateIndex == indexAtTick ? Math.min(idleTickCount + 1, IDLE_TICKS) : 0;
         indexAtTick = stateIndex;
         this.neededIndex = neededIndex;
+        storeThresholdBytes = computeThresholdBytes(context.store().getSnapshotBytes(), Membership.REPLICA_COUNT);
         updateRetention();
         onApplied(stateIndex);
         long snapshotIndex = log.getSnapshotPosition().index();
@@ -89,10 +97,15 @@ public final class Compactor {
         }
     }
 
-    /** Small snapshots cost at most a quarter of the log's writes; large ones about as much as the log. */
+    /** Small snapshots cost about a twelfth of the log's writes; large ones about as much as the log. */
     private long getThresholdBytes() {
+        return computeThresholdBytes(getSnapshotBytes(), 1);
+    }
+
+    private long computeThresholdBytes(long snapshotBytes, int shardCount) {
         long minBytes = context.getSettings().snapshotLogBytes();
-        return Math.clamp(4 * getSnapshotBytes(), minBytes, getSnapshotBytes() + 8 * minBytes);
+        return Math.clamp(
+                LOG_BYTES_FACTOR * snapshotBytes, minBytes, snapshotBytes + LOG_BYTES_FACTOR * minBytes * shardCount);
     }
 
     private long getRetentionBytes() {
@@ -120,10 +133,11 @@ public final class Compactor {
             return false;
         }
         long thresholdBytes = getThresholdBytes();
+        // A snapshot frees no segment that the busier shards of the store still need.
         long pinnedLimitBytes = idleTickCount < IDLE_TICKS
-                ? PINNED_BYTES_FACTOR * thresholdBytes
+                ? Math.max(PINNED_BYTES_FACTOR * thresholdBytes, storeThresholdBytes)
                 : getSnapshotBytes() + context.getSettings().maxSegmentBytes();
-        return log.getIndex().countBytes(snapshotIndex, stateIndex) > thresholdBytes
+        return log.getIndex().countBytes(snapshotIndex, stateIndex) > thresholdBytes * jitterPercent / 100
                 || log.countPinnedBytes(snapshotIndex) > pinnedLimitBytes
                 || stateIndex - snapshotIndex > MAX_ENTRY_COUNT
                 || (context.store().isDiskFull() && retryTickCount == 0);
@@ -132,6 +146,7 @@ public final class Compactor {
     private void onWritten(@Nullable SnapshotInfo snapshot) {
         writer = null;
         hasFailed = snapshot == null;
+        jitterPercent = context.getLoop().getRandom().nextInt(60, 101);
         retryTickCount = MIN_RETRY_TICKS + 4 * writingTickCount;
         if (snapshot != null) {
             log.setSnapshot(snapshot);

@@ -72,6 +72,16 @@ public final class SegmentStore {
         return log;
     }
 
+    /** Returns the total size of the shards' snapshots. */
+    public long getSnapshotBytes() {
+        long byteCount = 0;
+        for (ShardLog log : logs.values()) {
+            SnapshotInfo snapshot = log.getSnapshot();
+            byteCount += snapshot == null ? 0 : snapshot.byteCount();
+        }
+        return byteCount;
+    }
+
     public DiskQueue getBulkQueue() {
         return bulkQueue;
     }
