@@ -31,6 +31,11 @@ final class Leadership {
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int COMMAND_BYTES = 48;
 
+    // From 8 MiB/s, an entry for every request would cost a tenth more CPU time. See journal/entry-pacing.md.
+    private static final int BUSY_WINDOW_MS = 125;
+    private static final int BUSY_WINDOW_BYTES = 1 << 20;
+    private static final int BUSY_INTERVAL_MS = 2;
+
     /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
     private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;
 
@@ -46,7 +51,11 @@ final class Leadership {
     private final DeferredTask flush;
     private final DeferredTask lazyFlush;
     private final DeferredTask pacedFlush;
+    private final DeferredTask busyFlush;
     private long bufferedBytes;
+    private long windowEndMs = Long.MIN_VALUE;
+    private long windowBytes;
+    private boolean busy;
     private long streamEndMs = Long.MIN_VALUE;
     private boolean ended;
 
@@ -77,6 +86,7 @@ final class Leadership {
         this.counters = counters;
         flush = new DeferredTask(this, 0, this::flushProposals);
         pacedFlush = new DeferredTask(this, context.loop().getBatchIntervalMs() * 3L / 4, this::flushProposals);
+        busyFlush = new DeferredTask(this, BUSY_INTERVAL_MS, this::flushProposals);
         lazyFlush = new DeferredTask(this, 2L * context.loop().getBatchIntervalMs(), this::flushProposals);
     }
 
@@ -99,7 +109,8 @@ final class Leadership {
     /** Adds a command to the next log entry. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
         boolean isPaced = command instanceof Command.AppendRuns || command instanceof Command.Commit;
-        if (!isPaced || !pacedFlush.isRequested() || bufferedBytes + payloadBytes >= MAX_ENTRY_BYTES / 4) {
+        boolean isFlushPending = pacedFlush.isRequested() || busyFlush.isRequested();
+        if (!isPaced || !isFlushPending || bufferedBytes + payloadBytes >= MAX_ENTRY_BYTES / 4) {
             flush.request();
         }
         addCommand(command, payloadBytes, callback);
@@ -107,7 +118,9 @@ final class Leadership {
 
     /** Adds a command that is not worth an entry of its own unless no other follows within two batch intervals. */
     void proposeLazily(Command command) {
-        lazyFlush.request();
+        if (!busyFlush.isRequested()) {
+            lazyFlush.request();
+        }
         addCommand(command, 0, null);
     }
 
@@ -187,7 +200,23 @@ final class Leadership {
         List.copyOf(calls).forEach(Call::cancel);
     }
 
+    /** Counts the buffered commands, and returns whether the last window had enough of them to pace entries. */
+    private boolean measureLoad() {
+        long nowMs = getMonotonicMs();
+        if (nowMs >= windowEndMs) {
+            busy = windowBytes >= BUSY_WINDOW_BYTES && nowMs < windowEndMs + BUSY_WINDOW_MS;
+            windowEndMs = nowMs + BUSY_WINDOW_MS;
+            windowBytes = 0;
+        }
+        // One large message is not a stream.
+        windowBytes += Math.min(bufferedBytes, MAX_ENTRY_BYTES / 4);
+        return busy;
+    }
+
     private void flushProposals() {
+        if (!proposals.isEmpty() && measureLoad()) {
+            busyFlush.request();
+        }
         if (bufferedBytes >= MIN_STREAM_ENTRY_BYTES) {
             streamEndMs = getMonotonicMs() + 2L * context.loop().getBatchIntervalMs();
         }
