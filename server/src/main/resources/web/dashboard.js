@@ -151,9 +151,9 @@ async function renderMailbox(name) {
       Move: mailbox.movePhase ?? 'none',
       Backlog: `${formatCount(mailbox.backlog)} (${formatBytes(mailbox.backlogBytes)})`,
       Channels: formatCount(mailbox.channelCount),
-      Outbox: formatCount(mailbox.outboxCount),
+      Outbox: formatCount(mailbox.outbox),
       'Dead letters': formatCount(mailbox.deadLetterCount),
-      Replicas: mailbox.replicaMachines.join(', '),
+      Replicas: mailbox.replicas.map((replica) => replica.machine).join(', '),
     }),
     createTable(
       'Groups',

@@ -164,8 +164,8 @@ paths:
       responses:
         "200":
           description: >-
-            An object with name, node, machine, site, epoch, replicaMachines, backlog, backlogBytes, groups,
-            subscriptions, outboxCount, deadLetterCount, channelCount, movePhase and traffic.
+            What describeMailbox returns to a script: name, node, machine, site, epoch, backlog, backlogBytes, groups,
+            subscriptions, outbox, deadLetterCount, channelCount, movePhase, deleting, replicas and traffic.
         default: { $ref: "#/components/responses/Error" }
   /v1/mailboxes:
     get:

@@ -12,6 +12,7 @@ import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.server.view.Views;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

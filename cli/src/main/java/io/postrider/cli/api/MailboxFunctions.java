@@ -12,6 +12,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.script.js.ScriptBridge;
+import io.postrider.server.view.Views;
 import java.util.List;
 import org.graalvm.polyglot.Value;
 import org.jspecify.annotations.Nullable;

@@ -4,6 +4,7 @@ import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
 import io.postrider.protocol.client.Subscription;
+import io.postrider.server.view.Views;
 import org.graalvm.polyglot.Value;
 
 /** {@code openSubscription} and the methods of its result. */

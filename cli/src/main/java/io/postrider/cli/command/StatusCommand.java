@@ -1,15 +1,15 @@
 package io.postrider.cli.command;
 
-import static io.postrider.cli.runtime.Trees.createObject;
+import static io.postrider.server.view.Trees.createObject;
 
-import io.postrider.cli.api.Views;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
-import io.postrider.cli.runtime.Trees;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.value.JsonValues;
+import io.postrider.server.view.Trees;
+import io.postrider.server.view.Views;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.postrider.cli.command;
 
-import io.postrider.cli.api.Views;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
-import io.postrider.cli.runtime.Trees;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.value.JsonValues;
+import io.postrider.server.view.Trees;
+import io.postrider.server.view.Views;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

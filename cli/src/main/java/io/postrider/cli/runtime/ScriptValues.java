@@ -11,6 +11,7 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.js.ScriptBridge;
 import io.postrider.script.worker.LimitExceededException;
+import io.postrider.server.view.Trees;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -123,7 +123,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         try {
             Object result = memory.parseBody(content, request::start).get();
             return result instanceof Reply reply ? reply : Reply.ofJson(200, result);
-        } catch (RuntimeException | OutOfMemoryError failure) {
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
             return HttpError.convertFailure(failure).createReply();
         } finally {
             memory.releaseBytes(content.length());

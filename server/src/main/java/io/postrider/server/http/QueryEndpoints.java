@@ -6,6 +6,7 @@ import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.value.JsonValues;
+import io.postrider.server.view.Views;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,11 +22,11 @@ record QueryEndpoints(Gateway gateway) {
         return () -> Map.of("names", names.join());
     }
 
-    Supplier<MailboxView> describeMailbox(Parameters parameters) {
+    Supplier<?> describeMailbox(Parameters parameters) {
         String mailbox = gateway.getName(parameters, "mailbox");
         CompletableFuture<Optional<MailboxInfo>> info = getClient(parameters).describeMailbox(mailbox);
         return () -> info.join()
-                .map(MailboxView::of)
+                .map(Views::describeMailbox)
                 .orElseThrow(() -> new PostriderException(
                         ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox + "' does not exist"));
     }

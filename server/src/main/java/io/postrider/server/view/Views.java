@@ -1,6 +1,6 @@
-package io.postrider.cli.api;
+package io.postrider.server.view;
 
-import static io.postrider.cli.runtime.Trees.createObject;
+import static io.postrider.server.view.Trees.createObject;
 
 import io.postrider.protocol.client.MailboxDeadLetter;
 import io.postrider.protocol.client.MailboxInfo;
@@ -47,7 +47,7 @@ public final class Views {
                 "acceptedAtMs", message.acceptedAtMs());
     }
 
-    static Object describeMailbox(MailboxInfo info) {
+    public static Object describeMailbox(MailboxInfo info) {
         MailboxDescription mailbox = info.description();
         Map<String, @Nullable Object> view = describeLocation(mailbox.name(), mailbox.node(), mailbox.location());
         view.put("backlog", mailbox.backlog());
@@ -71,17 +71,17 @@ public final class Views {
         return view;
     }
 
-    static List<Object> describeLocations(Map<String, OperationResult.Located> locations) {
+    public static List<Object> describeLocations(Map<String, OperationResult.Located> locations) {
         List<Object> views = new ArrayList<>();
         locations.forEach((name, located) -> views.add(describeLocation(name, located.node(), located.location())));
         return views;
     }
 
-    static Object describeMove(MailboxMove move) {
+    public static Object describeMove(MailboxMove move) {
         return createObject("name", move.name(), "site", move.target().site());
     }
 
-    static Object describeSuspendedGroup(SuspendedGroup suspended) {
+    public static Object describeSuspendedGroup(SuspendedGroup suspended) {
         return createObject(
                 "mailbox", suspended.mailbox(),
                 "group", suspended.group().name(),
@@ -89,7 +89,7 @@ public final class Views {
                 "error", describeError(suspended.group().error()));
     }
 
-    static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
+    public static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
         Message message = deadLetter.message();
         return createObject(
                 "mailbox", deadLetter.mailbox(),

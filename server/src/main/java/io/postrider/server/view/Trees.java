@@ -1,4 +1,4 @@
-package io.postrider.cli.runtime;
+package io.postrider.server.view;
 
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.codec.Slice;
