@@ -4,6 +4,7 @@ import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
 import io.postrider.cli.io.TextFiles;
 import io.postrider.client.PostriderClient;
+import io.postrider.script.js.ModuleErrors;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class ControlRuntime implements AutoCloseable {
     private final Namespace globals;
     private final TimerQueue timers = new TimerQueue();
     private @Nullable Value formatter;
+    private @Nullable Path moduleFile;
 
     public ControlRuntime(ClusterConnection connection, Output output) {
         this.connection = connection;
@@ -71,6 +73,7 @@ public final class ControlRuntime implements AutoCloseable {
                 .name(file.toString())
                 .mimeType("application/javascript+module")
                 .buildLiteral();
+        moduleFile = file;
         Value result = context.eval(source);
         if (result.canInvokeMember("then")) {
             awaitPromise(result);
@@ -114,7 +117,11 @@ public final class ControlRuntime implements AutoCloseable {
                 return text + "\n    at " + location.getSource().getName() + ":" + location.getStartLine();
             }
         }
-        return text + "\n    (only an Error object records its file and line)";
+        String location = moduleFile == null ? null : ModuleErrors.findThrowLocation(context, moduleFile);
+        return text + "\n    "
+                + (location != null
+                        ? "at " + location
+                        : "(in asynchronous code, only an Error object records its file and line)");
     }
 
     @Override

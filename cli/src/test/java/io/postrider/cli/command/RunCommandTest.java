@@ -39,6 +39,9 @@ class RunCommandTest {
     @ValueSource(
             strings = {
                 "null.member;",
+                "throw 'text';",
+                "function fail() { throw { code: 1 }; }\nfail();",
+                "setTimeout(() => { throw 'text'; });",
                 "const = 1;",
                 "JSON.parse('{');",
                 "sleep('long');",
