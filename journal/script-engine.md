@@ -60,9 +60,11 @@ Replacing a group's code 6,000 times, the heap after each 1,000 was 46, 47, 53, 
 ## Hidden state
 
 Globals, definitions and params are frozen, and `eval`, promises and weak references are removed. `Object.freeze` does
-not cover `Map`, `Set` and `Date`, which get a prototype whose mutators throw, or `Uint8Array`, which gets a read-only
-buffer. A deliberate `Map.prototype.set.call(constant, ...)` is not prevented; closing that would put a check in every
-`Map.set`. Each thread has one `ctx` object. A test showed that `Object.freeze(ctx)` broke other groups, so its shape is
+not cover `Map`, `Set` and `Date`, whose mutators are wrapped to refuse a non-extensible receiver, or `Uint8Array`, which
+gets a read-only buffer. The first design gave constants a prototype whose mutators throw, which
+`Map.prototype.set.call(constant, ...)` bypassed.
+
+Each thread has one `ctx` object. A test showed that `Object.freeze(ctx)` broke other groups, so its shape is
 checked before each run.
 
 ## Stopping a run: the interrupt must not come first

@@ -217,9 +217,7 @@ final class JsEncoder {
         return true;
     }
 
-    private void writeBuiltin(JSObject object, Object ownPrototype, int depth) {
-        Object prototype =
-                JSShape.isExtensible(object.getShape()) ? ownPrototype : ValueFreezer.skipGuard(ownPrototype);
+    private void writeBuiltin(JSObject object, Object prototype, int depth) {
         if (object instanceof JSArrayObject array && prototype == realm.getArrayPrototype()) {
             writeArray(array, depth);
         } else if (object instanceof JSMapObject map && prototype == realm.getMapPrototype()) {

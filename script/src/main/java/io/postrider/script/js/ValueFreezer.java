@@ -1,10 +1,7 @@
 package io.postrider.script.js;
 
-import com.oracle.truffle.api.object.HiddenKey;
-import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.js.runtime.JSFrameUtil;
 import com.oracle.truffle.js.runtime.JSRealm;
-import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.array.TypedArray;
 import com.oracle.truffle.js.runtime.array.TypedArrayFactory;
 import com.oracle.truffle.js.runtime.builtins.JSArrayBuffer;
@@ -20,7 +17,6 @@ import com.oracle.truffle.js.runtime.builtins.JSRegExpObject;
 import com.oracle.truffle.js.runtime.builtins.JSSetObject;
 import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
-import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
@@ -30,22 +26,11 @@ import java.util.IdentityHashMap;
 
 /** Makes definitions and params deeply immutable, so that a handler has no state outside its briefcase. */
 final class ValueFreezer {
-    private static final HiddenKey GUARD_KEY = new HiddenKey("guard");
-    private static final Source GUARDS_SOURCE = ScriptResources.loadSource("guards.js");
 
     private final JSRealm realm;
-    private final JSObject guards;
 
     ValueFreezer(JSRealm realm) {
         this.realm = realm;
-        guards = (JSObject) realm.getEnv().parsePublic(GUARDS_SOURCE).call();
-    }
-
-    /** Returns the prototype that an object had before this class gave it {@code prototype}. */
-    static Object skipGuard(Object prototype) {
-        return prototype instanceof JSObject guard && JSObjectUtil.hasHiddenProperty(guard, GUARD_KEY)
-                ? guard.getPrototypeOf()
-                : prototype;
     }
 
     /**
@@ -79,14 +64,12 @@ final class ValueFreezer {
             case JSMapObject map
             when prototype == realm.getMapPrototype() -> {
                 freezeEntries(path, map.getMap(), visited);
-                installGuard(path, map, "Map");
             }
             case JSSetObject set
             when prototype == realm.getSetPrototype() -> {
                 freezeEntries(path, set.getMap(), visited);
-                installGuard(path, set, "Set");
             }
-            case JSDateObject date when prototype == realm.getDatePrototype() -> installGuard(path, date, "Date");
+            case JSDateObject _ when prototype == realm.getDatePrototype() -> {}
             case JSRegExpObject _ when prototype == realm.getRegExpPrototype() -> {}
             case JSArrayObject _ when prototype == realm.getArrayPrototype() -> {}
             // The "prototype" property of a generator function.
@@ -136,15 +119,6 @@ final class ValueFreezer {
         }
         if (function.getEnclosingFrame() != JSFrameUtil.NULL_MATERIALIZED_FRAME) {
             throw createStateError(path, "a closure");
-        }
-    }
-
-    /** {@code Object.freeze} does not cover internal slots, so a prototype replaces the methods that change them. */
-    private void installGuard(String path, JSObject object, String className) {
-        JSObject guard = (JSObject) JSObject.get(guards, Strings.fromJavaString(className));
-        JSObjectUtil.putHiddenProperty(guard, GUARD_KEY, true);
-        if (!object.setPrototypeOf(guard)) {
-            throw createStateError(path, "a " + className + " that was passed to Object.freeze");
         }
     }
 
