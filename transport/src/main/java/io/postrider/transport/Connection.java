@@ -1,6 +1,7 @@
 package io.postrider.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports every failure.
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener {
     static final int HANDSHAKE_TYPE = 0xff;
+    static final int FRAGMENT_TYPE = 0xfe;
     static final long HANDSHAKE_TIMEOUT_SECONDS = 20;
     static final long HIGH_WATER_BYTES = 4 << 20;
     /** A frame that finds more than this in the queue is dropped. */
@@ -28,16 +30,30 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_HANDSHAKE_BYTES = 512;
     private static final int MAX_IDLE_SWEEPS = 5;
+    private static final int FRAGMENT_WINDOW_BYTES = 1 << 20;
 
     final TransportLoop loop;
     private final SendQueue queue = new SendQueue();
+    private final LargeFrameQueue largeFrames = new LargeFrameQueue();
     private final FrameDecoder decoder = new FrameDecoder(this);
+    private final FrameDecoder fragmentDecoder = new FrameDecoder(new FrameDecoder.Listener() {
+        @Override
+        public int getMaxFrameBytes() {
+            return maxFrameBytes;
+        }
+
+        @Override
+        public void onFrame(int typeCode, Slice content) {
+            deliverFrame(typeCode, content);
+        }
+    });
     private final Cancellable handshakeTimeout;
     private @Nullable Channel channel;
     private @Nullable RemotePeer authenticatedPeer;
     private int maxFrameBytes = MAX_HANDSHAKE_BYTES;
     private int idleSweepCount;
     private boolean flushRequested;
+    private boolean writingFragments;
     private boolean discardingInput;
     private boolean closed;
 
@@ -95,15 +111,21 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     final boolean isWritable() {
-        return queue.getQueuedBytes() <= HIGH_WATER_BYTES;
+        return queue.getQueuedBytes() <= HIGH_WATER_BYTES && largeFrames.isEmpty();
     }
 
     final void sendFrame(int typeCode, Slice... parts) {
-        if (closed || queue.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        int length = SendQueue.sumLengths(parts);
+        boolean large = length >= LargeFrameQueue.MIN_FRAME_BYTES;
+        if (closed || (large ? largeFrames.getRetainedBytes() : queue.getQueuedBytes()) > MAX_QUEUED_BYTES) {
             loop.getTransport().getStatistics().droppedFrames().increment();
             return;
         }
-        queue.addFrame(typeCode, parts);
+        if (large) {
+            largeFrames.addFrame(typeCode, length, parts);
+        } else {
+            queue.addFrame(typeCode, parts);
+        }
         requestFlush();
     }
 
@@ -111,8 +133,31 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         flushRequested = false;
         if (channel != null && !closed) {
             idleSweepCount = 0;
+            boolean hasFragments = queueFragments();
             loop.getTransport().getStatistics().sentBytes().add(queue.flushTo(channel));
+            if (hasFragments) {
+                // The empty write completes after the fragments. The task lets the loop read before it writes more.
+                channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                        .addListener(_ -> loop.execute(() -> {
+                            writingFragments = false;
+                            requestFlush();
+                        }));
+            }
         }
+    }
+
+    /** Queues the next window of fragments once the previous one is written, and returns whether it did. */
+    private boolean queueFragments() {
+        if (writingFragments || largeFrames.isEmpty()) {
+            return false;
+        }
+        for (int byteCount = 0; byteCount < FRAGMENT_WINDOW_BYTES && !largeFrames.isEmpty(); ) {
+            Slice fragment = largeFrames.takeFragment();
+            queue.addFrame(FRAGMENT_TYPE, fragment);
+            byteCount += fragment.length();
+        }
+        writingFragments = true;
+        return true;
     }
 
     final void discardInput() {
@@ -158,10 +203,17 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
             onHandshake(Handshake.CODEC.decode(content));
         } else if (authenticatedPeer == null) {
             throw new MalformedDataException("frame of type " + typeCode + " before authentication");
+        } else if (typeCode == FRAGMENT_TYPE) {
+            fragmentDecoder.decodeFrames(Unpooled.wrappedBuffer(content.array(), content.offset(), content.length()));
         } else {
-            authenticatedPeer.recordInput(this);
-            loop.deliverFrame(authenticatedPeer, typeCode, content);
+            deliverFrame(typeCode, content);
         }
+    }
+
+    private void deliverFrame(int typeCode, Slice content) {
+        RemotePeer peer = Objects.requireNonNull(authenticatedPeer);
+        peer.recordInput(this);
+        loop.deliverFrame(peer, typeCode, content);
     }
 
     @Override

@@ -52,8 +52,12 @@ public final class JsonFiles {
                     Objects.requireNonNull(path.toAbsolutePath().getParent()));
             // A temporary file is created with mode 600.
             Path temporary = Files.createTempFile(directory, path.getFileName().toString(), ".tmp");
-            Files.writeString(temporary, tree.toPrettyString() + "\n", StandardOpenOption.SYNC);
-            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+            try {
+                Files.writeString(temporary, tree.toPrettyString() + "\n", StandardOpenOption.SYNC);
+                Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporary);
+            }
             try (FileChannel channel = FileChannel.open(directory)) {
                 channel.force(true);
             }

@@ -52,11 +52,7 @@ final class LocalPeer implements Peer {
     }
 
     private static Slice concatenateParts(Slice[] parts) {
-        int length = 0;
-        for (Slice part : parts) {
-            length += part.length();
-        }
-        ByteWriter writer = new ByteWriter(length);
+        ByteWriter writer = new ByteWriter(SendQueue.sumLengths(parts));
         for (Slice part : parts) {
             writer.writeRaw(part.array(), part.offset(), part.length());
         }

@@ -21,13 +21,22 @@ final class SendQueue {
         return bufferedBytes + writingBytes;
     }
 
-    void addFrame(int typeCode, Slice... parts) {
-        int remainingBytes = 0;
+    static int sumLengths(Slice[] parts) {
+        int length = 0;
         for (Slice part : parts) {
-            remainingBytes = Math.addExact(remainingBytes, part.length());
+            length = Math.addExact(length, part.length());
         }
-        LittleEndian.putInt(header, 0, remainingBytes);
+        return length;
+    }
+
+    static void encodeHeader(byte[] header, int typeCode, int length) {
+        LittleEndian.putInt(header, 0, length);
         header[Integer.BYTES] = (byte) typeCode;
+    }
+
+    void addFrame(int typeCode, Slice... parts) {
+        int remainingBytes = sumLengths(parts);
+        encodeHeader(header, typeCode, remainingBytes);
         copyBytes(header, 0, header.length, remainingBytes);
         for (Slice part : parts) {
             remainingBytes -= part.length();

@@ -207,6 +207,31 @@ class TransportTest {
     }
 
     @Test
+    void smallFrameOvertakesAFrameAboveTheQueueLimit() throws Exception {
+        TestEndpoint client = addEndpoint(new TestEndpoint(CLUSTER));
+        byte[] content = new byte[(int) Connection.MAX_QUEUED_BYTES + 1];
+        new SplittableRandom(1).nextBytes(content);
+        Peer peer = client.callOnLoop(0, loop -> {
+            Peer target = loop.getPeer(server.info, 0);
+            target.send(
+                    FrameType.REPLICATION,
+                    new Slice(content, 0, 7),
+                    new Slice(content, 7, content.length - 7),
+                    Slice.EMPTY);
+            target.send(FrameType.REPLICATION, encodeText("heartbeat"));
+            assertThat(target.isWritable()).isFalse();
+            return target;
+        });
+        assertThat(takeNext(server.frames).content().length).isEqualTo("heartbeat".length());
+        assertThat(Arrays.mismatch(takeNext(server.frames).content(), content)).isEqualTo(-1);
+        assertThat(client.<Boolean>callOnLoop(0, _ -> peer.isWritable())).isTrue();
+
+        client.sendFrame(server.info, 0, FrameType.REQUEST, new Slice(content, 0, LargeFrameQueue.MIN_FRAME_BYTES));
+        assertThat(Arrays.mismatch(takeNext(client.frames).content(), content))
+                .isEqualTo(LargeFrameQueue.MIN_FRAME_BYTES);
+    }
+
+    @Test
     void boundsTheSendQueue() {
         TestEndpoint client = addEndpoint(new TestEndpoint(CLUSTER));
         Slice mebibyte = Slice.of(new byte[1 << 20]);

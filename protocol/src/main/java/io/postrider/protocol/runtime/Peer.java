@@ -4,7 +4,10 @@ import io.postrider.protocol.codec.Slice;
 
 /** A remote event loop. Frames may be lost, delayed, duplicated or reordered, but never altered. */
 public interface Peer {
-    /** Sends the concatenation of {@code parts} as one frame. Never blocks or calls back; drops the frame on failure. */
+    /**
+     * Sends the concatenation of {@code parts} as one frame. Never blocks or calls back; drops the frame on failure. It
+     * may retain the bytes of {@code parts}, so the caller must not change them.
+     */
     void send(FrameType type, Slice... parts);
 
     /** Returns false while the send queue is above its high-water mark. Bulk senders then wait. */

@@ -56,7 +56,9 @@ final class Replicator {
     }
 
     void sendHeartbeat() {
-        sendAppend(Math.max(sentIndex, index.getBaseIndex()), List.of());
+        // A heartbeat can overtake a very large entry that is still queued, and must not report that entry as lost.
+        long previousIndex = isProbing || peer.isWritable() ? sentIndex : windowStartIndex;
+        sendAppend(Math.max(previousIndex, index.getBaseIndex()), List.of());
     }
 
     void sendNewEntries() {
