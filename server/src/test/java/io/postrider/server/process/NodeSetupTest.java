@@ -33,6 +33,10 @@ class NodeSetupTest {
     void sizesFollowTheShareOfTheMachine() {
         assertThat(List.of(1, 2, 4, 10, 64)).map(MachineShare::chooseLoopCount).containsExactly(1, 1, 4, 4, 8);
         assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of())).contains("-Xmx768m", "-XX:+UseSerialGC");
+        assertThat(MachineShare.divideMachine(1, 2).createJvmOptions(List.of()))
+                .contains("-XX:ActiveProcessorCount=1", "-XX:TieredStopAtLevel=1");
+        assertThat(MachineShare.divideMachine(2, 2).createJvmOptions(List.of()))
+                .doesNotContain("-XX:TieredStopAtLevel=1");
         assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of())).contains("-Xmx3072m", "-XX:+UseG1GC");
         assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC")))
                 .filteredOn(option -> option.matches("-Xm.*|.*GC.*"))
