@@ -9,7 +9,9 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Handler;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +41,19 @@ class RunLimitTest {
             });
             group.commit(false);
             assertThat(group.getBriefcase()).isEqualTo("alive");
+        }
+    }
+
+    @Test
+    void concurrentAllocatingRunsAllFail() {
+        GroupDefinition definition = Fixtures.defineGroup(
+                "{ onMessage() { for (const all = []; ; ) all.push(new Uint8Array(1e5)); } }", Map.of(), 60_000);
+        try (TestGroup first = new TestGroup(definition);
+                TestGroup second = new TestGroup(definition)) {
+            CompletableFuture<TaskResult> concurrent = CompletableFuture.supplyAsync(() -> first.handle(0));
+            assertThat(List.of(second.handle(0), concurrent.join()))
+                    .allMatch(result -> result instanceof TaskResult.Failed failure
+                            && failure.message().contains("out of memory"));
         }
     }
 

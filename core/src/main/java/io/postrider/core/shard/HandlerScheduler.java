@@ -111,8 +111,10 @@ final class HandlerScheduler {
     }
 
     private Lane selectLane(Group group) {
-        if (group.runningLaneIndex == Group.NONE && lanePolicy.isCodeIsolated(group)) {
-            changeLane(group, LanePolicy.getIsolatedLane(group));
+        if (lanePolicy.isCodeIsolated(group)
+                && group.laneIndex == LanePolicy.SHARED_LANE
+                && group.runningLaneIndex == Group.NONE) {
+            changeLane(group, LanePolicy.SLOW_LANE);
         }
         return lanes[group.laneIndex];
     }
@@ -161,7 +163,7 @@ final class HandlerScheduler {
             case TaskResult.Preempted _ -> {
                 lanePolicy.recordLongRun(group);
                 rollBack(group);
-                group.laneIndex = LanePolicy.getIsolatedLane(group);
+                group.laneIndex = LanePolicy.getLongRunLane(group);
             }
             case TaskResult.Failed failed -> handleFailure(lane, group, task, failed);
         }
@@ -203,7 +205,7 @@ final class HandlerScheduler {
             group.stepStartOffset = isEncodingFailure ? group.proposedOffset : group.executedOffset + precedingRunCount;
             group.stepEndOffset = Math.max(group.stepEndOffset, group.executedOffset + precedingRunCount + 1);
         }
-        if (lane.index != LanePolicy.SHARED_LANE && !lane.wasBatchFast()) {
+        if (!lane.wasBatchFast() && lanePolicy.isCodeIsolated(group)) {
             lanePolicy.recordLongRun(group);
         }
         rollBack(group);

@@ -122,7 +122,7 @@ final class Lane {
 
     HandlerWorker getOrOpenWorker() {
         if (worker == null) {
-            worker = leadership.context.engine().openWorker(index == LanePolicy.SHARED_LANE);
+            worker = leadership.context.engine().openWorker(LanePolicy.isPreemptive(index));
         }
         return worker;
     }

@@ -5,10 +5,14 @@ import io.postrider.core.mailbox.Group;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Decides which groups are slow enough to need an isolated lane, and when they may return to the shared one. */
+/**
+ * Chooses the lane of a group. All groups of isolated code use the slow lane, which preempts like the shared one. Only a
+ * group whose own run was preempted uses a lane without preemption, where it may wait for the timeouts of others.
+ */
 final class LanePolicy {
     static final int SHARED_LANE = 0;
-    static final int LANE_COUNT = 4;
+    static final int SLOW_LANE = 1;
+    static final int LANE_COUNT = 5;
 
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
@@ -26,8 +30,12 @@ final class LanePolicy {
     }
 
     /** Groups with the same code share a lane, so one faulty definition does not occupy all of them. */
-    static int getIsolatedLane(Group group) {
-        return 1 + Math.floorMod(group.definition.codeHash().hashCode(), LANE_COUNT - 1);
+    static int getLongRunLane(Group group) {
+        return SLOW_LANE + 1 + Math.floorMod(group.definition.codeHash().hashCode(), LANE_COUNT - SLOW_LANE - 1);
+    }
+
+    static boolean isPreemptive(int laneIndex) {
+        return laneIndex <= SLOW_LANE;
     }
 
     static int getRunLimit(Group group) {
@@ -47,9 +55,12 @@ final class LanePolicy {
 
     int selectLaneAfterCommit(Group group, Lane lane) {
         if (group.runLimit == MIN_RUN_LIMIT) {
-            return getIsolatedLane(group);
+            return Math.max(lane.index, SLOW_LANE);
         }
-        return lane.index != SHARED_LANE && lane.wasBatchFast() && !isCodeIsolated(group) ? SHARED_LANE : lane.index;
+        if (lane.index == SHARED_LANE || !lane.wasBatchFast()) {
+            return lane.index;
+        }
+        return isCodeIsolated(group) ? SLOW_LANE : SHARED_LANE;
     }
 
     /** Several long runs in quick succession isolate the code, or each of its groups would stall the shared lane once. */

@@ -175,6 +175,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
         @Override
         protected void perform(ThreadLocalAction.Access access) {
             try {
+                monitor.waitWhilePaused();
                 monitor.checkStop();
             } catch (RunStoppedError error) {
                 error.initCause(

@@ -19,6 +19,8 @@ final class LongRun {
     /** The first use of a built-in on a cold JVM can cost more than the whole timeout. */
     private static final long MAX_CLASS_LOADING_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long LARGE_ALLOCATION_BYTES = 64 << 20;
+
     private final RunMonitor monitor;
     private final long runId;
     private final long threadId;
@@ -26,6 +28,8 @@ final class LongRun {
     private long minRetainedBytes = HeapMeter.getRetainedBytes(0);
     private long lastCpuNs;
     private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
+    private long allocatedBytes;
+    private long growthBytes;
     private long elapsedNs;
     private long classLoadingNs;
     private long stoppedAtNs;
@@ -64,9 +68,20 @@ final class LongRun {
                     "run timed out after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs) + " ms; timeoutMs is "
                             + timeoutMs,
                     false);
-        } else if (preemptive && elapsedNs - Math.min(classLoadingNs, 4 * PREEMPTION_NS) > PREEMPTION_NS) {
+        } else if (preemptive && elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS) > PREEMPTION_NS) {
             stopRun("run exceeded its time slice", true);
         }
+    }
+
+    /** Returns whether the run continues, and the retained heap has grown by much that it may have allocated. */
+    boolean isGrowingHeap() {
+        return stop == null && monitor.getRunId() == runId && growthBytes > LARGE_ALLOCATION_BYTES;
+    }
+
+    /** Pauses or resumes a JavaScript run that has allocated much. A paused run uses none of its timeout. */
+    void setPaused(boolean paused) {
+        monitor.setPausedRun(
+                paused && allocatedBytes > LARGE_ALLOCATION_BYTES && !RunMonitor.isJavaRun(runId) ? runId : 0);
     }
 
     /** Returns the stop request if the run has ignored it for {@code durationNs}. */
@@ -78,14 +93,14 @@ final class LongRun {
     /** Garbage is not limited. A run is stopped if the retained heap grows and the run allocated that much itself. */
     private @Nullable String findMemoryViolation() {
         long limitBytes = Math.max(HeapMeter.MAX_HEAP_BYTES / 8, (HeapMeter.MAX_HEAP_BYTES - minRetainedBytes) / 4);
-        long allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
-        if (allocatedBytes <= limitBytes) {
+        allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
+        if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {
             return null;
         }
         long retainedBytes =
                 HeapMeter.getRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
         minRetainedBytes = Math.min(minRetainedBytes, HeapMeter.getRetainedBytes(0));
-        long growthBytes = Math.min(allocatedBytes, retainedBytes - minRetainedBytes);
+        growthBytes = Math.min(allocatedBytes, retainedBytes - minRetainedBytes);
         return growthBytes <= limitBytes
                 ? null
                 : "run is out of memory: it retained " + (growthBytes >> 20)

@@ -2,6 +2,7 @@ package io.postrider.script.worker;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class RunMonitor {
     private int timeoutMs;
 
     private volatile @Nullable StopRequest stopRequest;
+    private volatile long pausedRunId;
     private volatile Runnable safepointTrigger = () -> {};
 
     private record StopRequest(long runId, String reason, boolean preemption) {}
@@ -72,6 +74,23 @@ public final class RunMonitor {
         StopRequest request = stopRequest;
         if (request != null && request.runId == runId.getPlain()) {
             throw new RunStoppedError(request.reason, request.preemption);
+        }
+    }
+
+    /** Blocks while the watchdog pauses the current run and has not stopped it. */
+    public void waitWhilePaused() {
+        while (pausedRunId != 0 && pausedRunId == runId.getPlain()) {
+            checkStop();
+            LockSupport.parkNanos(Watchdog.TICK_NS);
+        }
+    }
+
+    /** Pauses the run with this {@code id} at its next safepoint. An {@code id} of 0 resumes it. */
+    void setPausedRun(long id) {
+        boolean isNewPause = id != 0 && id != pausedRunId;
+        pausedRunId = id;
+        if (isNewPause) {
+            safepointTrigger.run();
         }
     }
 

@@ -96,6 +96,7 @@ public final class ScriptThread extends Thread {
             longRun = new LongRun(monitor, runId);
         } else {
             longRun.update(executor.isPreemptive());
+            longRun.setPaused(!executor.isPreemptive() && !services.watchdog().admitAllocation(longRun));
             RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
             if (ignoredStop != null && services.watchdog().canAbandonThread()) {
                 abandon(runId, ignoredStop);
