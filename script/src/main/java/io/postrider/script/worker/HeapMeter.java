@@ -13,8 +13,12 @@ import java.util.Objects;
 final class HeapMeter {
     static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+    /** The usage after the remark and cleanup pauses of G1 includes the garbage in eden. */
     private static final List<GarbageCollectorMXBean> COLLECTORS =
-            ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
+            ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                    .filter(collector -> !collector.getName().equals("G1 Concurrent GC"))
+                    .toList();
+
     private static final List<String> HEAP_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP)
             .map(MemoryPoolMXBean::getName)
