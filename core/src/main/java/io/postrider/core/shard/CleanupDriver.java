@@ -19,6 +19,8 @@ import java.util.TreeMap;
 final class CleanupDriver {
     private static final long BATCH_DELAY_MS = 2;
     private static final int MAX_BATCH_SIZE = 2048;
+    /** Bounds the time for which deferred sweeps occupy the event loop. */
+    private static final int MAX_SWEPT_MAILBOXES = 1 << 15;
 
     private final Leadership leadership;
     private final Map<Integer, DirectoryBatch> batches = new TreeMap<>();
@@ -88,10 +90,14 @@ final class CleanupDriver {
                 });
     }
 
+    /** An idle shard collects its sweeps, which saves fsyncs and heartbeats. Their order in the log is unchanged. */
     private void scheduleSweep(int bucket) {
         leadership.schedule(leadership.context.settings().sweepPeriodMs() / Sweeper.BUCKET_COUNT, () -> {
-            if (!leadership.state.getMailboxes().isEmpty()) {
-                leadership.propose(new Command.Sweep(bucket));
+            int mailboxCount = leadership.state.getMailboxes().size();
+            if (mailboxCount > 0) {
+                int maxCount =
+                        Math.min(Sweeper.BUCKET_COUNT, Sweeper.BUCKET_COUNT * MAX_SWEPT_MAILBOXES / mailboxCount);
+                leadership.defer(new Command.Sweep(bucket), maxCount);
             }
             scheduleSweep((bucket + 1) % Sweeper.BUCKET_COUNT);
         });

@@ -124,6 +124,14 @@ final class Leadership {
         addCommand(command, 0, null);
     }
 
+    /** Adds a command that waits for the next entry, until {@code maxCount} commands are waiting. */
+    void defer(Command command, int maxCount) {
+        addCommand(command, 0, null);
+        if (proposals.getLast().callbacks().size() >= maxCount) {
+            flush.request();
+        }
+    }
+
     private void addCommand(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
         if (proposals.isEmpty() || proposalBytes.topInt() >= MAX_ENTRY_BYTES) {
             proposals.add(new Proposal(new LogEntry(term, 0, new ArrayList<>()), new ArrayList<>()));

@@ -14,7 +14,9 @@ public final class Compactor {
 
     private static final int LOG_BYTES_FACTOR = 16;
     private static final int PINNED_BYTES_FACTOR = 4;
-    private static final int IDLE_TICKS = 200;
+    /** Shorter than the minute between the sweeps of an idle data shard. */
+    private static final int IDLE_TICKS = 100;
+
     private static final int MIN_RETRY_TICKS = 10;
 
     private final ReplicaContext context;
