@@ -10,6 +10,15 @@ import java.util.List;
  * @param loopCount the number of event loops, fixed when the data directory is created
  */
 public record NodeInfo(long id, String host, int port, int loopCount, String region, String site, String machine) {
+    public NodeInfo {
+        if (port < 0 || port > 65_535) {
+            throw new IllegalArgumentException("port " + port + " is not from 0 to 65535");
+        }
+        if (loopCount < 1) {
+            throw new IllegalArgumentException("loopCount " + loopCount + " is not positive");
+        }
+    }
+
     public static List<Long> listIds(List<NodeInfo> nodes) {
         return nodes.stream().map(NodeInfo::id).toList();
     }

@@ -1,0 +1,92 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedNode;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** An exception on any simulated node fails the test. {@code -DseedCount=N} runs more seeds. */
+class ExtremeRequestsTest {
+    private static final int ROUND_COUNT = 200;
+    private static final int REQUESTS_PER_ROUND = 10;
+
+    private final Set<Class<?>> resultTypes = new HashSet<>();
+    private final Set<Handler> executedHandlers = new HashSet<>();
+
+    @Test
+    void noRequestOrEffectMakesANodeFail() {
+        LongStream.range(0, Long.getLong("seedCount", 8))
+                .forEach(seed ->
+                        assertThatCode(() -> runSeed(seed)).as("seed " + seed).doesNotThrowAnyException());
+
+        assertThat(resultTypes).contains(OperationResult.class.getPermittedSubclasses());
+        assertThat(executedHandlers).contains(Handler.MESSAGE, Handler.ARRIVAL, Handler.REPLACE, Handler.DETACH);
+    }
+
+    private void runSeed(long seed) {
+        SimulatedCluster cluster =
+                SimulatedCluster.start(seed, Scenario.createSpec(3).withQueueLimits(20_000, 200_000, 1));
+        RandomGenerator random = cluster.getScheduler().getRandom().split();
+        RandomRequests requests = new RandomRequests(
+                random,
+                cluster.getNodes().stream().map(node -> node.getInfo().id()).toList());
+        cluster.getHandlers().setBehavior(run -> {
+            executedHandlers.add(run.getInvocation().handler());
+            if (random.nextInt(3) == 0) {
+                run.emitEffect(requests.createValue(Effect.class));
+            }
+            if (random.nextInt(3) == 0) {
+                run.throwError(requests.createValue(String.class));
+            }
+        });
+        SimulatedClient client = cluster.addClient(Role.OPERATOR);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            sendRequests(client, requests);
+            cluster.getScheduler().runFor(random.nextInt(40));
+        }
+        cluster.getHandlers().setBehavior(HandlerBehavior.NO_EFFECTS);
+        client.kill();
+        cluster.getNodes().forEach(SimulatedNode::kill);
+        cluster.removeFaults();
+        cluster.waitUntilReplicated();
+
+        ClusterClient operator = cluster.addClient(Role.OPERATOR).operations();
+        cluster.await(operator.createMailbox("last"));
+        cluster.await(operator.deleteMailbox(Selector.of("last"), false));
+    }
+
+    private void sendRequests(SimulatedClient client, RandomRequests requests) {
+        for (String name : RandomRequests.listMailboxNames()) {
+            client.router().execute(name, 0, RequestId.NONE, new Operation.Locate(), (_, result) -> {
+                if (result instanceof OperationResult.Located located) {
+                    requests.setLocation(name, located.location());
+                }
+            });
+        }
+        for (int index = 0; index < REQUESTS_PER_ROUND; index++) {
+            RandomRequests.AddressedRequest addressed = requests.createRequest();
+            client.router().callShard(addressed.shardId(), addressed.request(), response -> {
+                if (response instanceof DataResponse.Executed executed) {
+                    executed.results().forEach(result -> resultTypes.add(result.getClass()));
+                }
+            });
+        }
+    }
+}
