@@ -43,6 +43,9 @@ final class CreationAdmission {
         if (failure == null) {
             failure = context.validator().validateController(request.controller());
         }
+        if (failure == null) {
+            failure = context.pages().checkHeapSpace();
+        }
         if (failure != null) {
             refuseRequest(request, failure, callback);
         } else if (request.mailboxes().stream().allMatch(mailbox -> findOwner(mailbox.shardId()) != null)) {

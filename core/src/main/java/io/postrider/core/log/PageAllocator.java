@@ -1,6 +1,8 @@
 package io.postrider.core.log;
 
+import io.postrider.protocol.rpc.Failure;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Provides memory for retained messages. Pages are not durable: the log and snapshots restore their content. */
 public interface PageAllocator {
@@ -11,4 +13,9 @@ public interface PageAllocator {
     ByteBuffer allocatePage(int byteCount);
 
     void releasePage(ByteBuffer page);
+
+    /** Returns null unless the heap is too full for new mailboxes and groups, which cannot go to a file. */
+    default @Nullable Failure checkHeapSpace() {
+        return null;
+    }
 }

@@ -70,7 +70,9 @@ final class ArrivalServer {
         }
     }
 
-    private void onPrepared(DataRequest.Reserve request, @Nullable Failure failure, Consumer<Response> responder) {
+    private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
+        Failure failure =
+                codeFailure != null ? codeFailure : leadership.context.pages().checkHeapSpace();
         if (failure != null) {
             responder.accept(failure);
         } else if (request.sampleRecords().length() == 0 || request.groups().isEmpty()) {

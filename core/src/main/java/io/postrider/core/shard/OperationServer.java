@@ -130,6 +130,13 @@ final class OperationServer {
             onDone.run();
             return;
         }
+        Failure shortage = operation instanceof Operation.AttachGroups
+                ? leadership.context.pages().checkHeapSpace()
+                : null;
+        if (shortage != null) {
+            refuseItems(items, shortage, onDone);
+            return;
+        }
         List<DataRequest.Item> requests =
                 items.stream().map(item -> item.request).toList();
         leadership.propose(

@@ -99,6 +99,7 @@ final class ShardReporter {
                 suspendedCount,
                 deadLetterCount,
                 outgoing.size(),
+                leadership.log.isDiskFull(),
                 leadership.counters.toTotals(),
                 problems,
                 listedMoves,

@@ -83,6 +83,14 @@ final class StatusBuilder {
                             .toList());
         }
         List<ShardReport> reports = listShardReports();
+        addReasons(
+                reasons,
+                reports.stream()
+                        .filter(ShardReport::isDiskFull)
+                        .map(report -> describeNode(report.leaderId())
+                                + " refuses sends: its disk, or that of each follower, is full")
+                        .distinct()
+                        .toList());
         for (ShardReport.Problem.Kind kind : ShardReport.Problem.Kind.values()) {
             addReasons(
                     reasons,

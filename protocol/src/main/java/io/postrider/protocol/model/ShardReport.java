@@ -16,6 +16,7 @@ public record ShardReport(
         int suspendedGroupCount,
         long deadLetterCount,
         int moveCount,
+        boolean isDiskFull,
         Totals totals,
         List<Problem> problems,
         List<Move> moves,

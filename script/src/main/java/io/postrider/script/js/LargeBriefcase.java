@@ -14,6 +14,7 @@ import com.oracle.truffle.js.runtime.objects.JSObjectUtil;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.LiveGroup;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ final class LargeBriefcase {
     BriefcaseChange.@Nullable Patch commitTouchedKeys() {
         List<BriefcaseChange.KeyChange> changes = deletions;
         JsEncoder encoder = sandbox.briefcaseEncoder;
+        long previousByteCount = byteCount;
         encoder.beginFields();
         try {
             for (Field field : touchedFields) {
@@ -103,6 +105,7 @@ final class LargeBriefcase {
             throw new LimitExceededException("briefcase has " + byteCount + " bytes; maxBriefcaseBytes is "
                     + sandbox.limits.maxBriefcaseBytes());
         }
+        HeapGuard.checkBriefcaseGrowth(previousByteCount, byteCount);
         if (encoder.hasFrozenObject()) {
             touchedFields.forEach(field -> field.value = null);
         }

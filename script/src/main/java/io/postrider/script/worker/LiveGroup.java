@@ -1,6 +1,7 @@
 package io.postrider.script.worker;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -86,6 +87,7 @@ public abstract class LiveGroup {
         if (committed instanceof BriefcaseChange.Whole whole && Arrays.equals(whole.value(), value)) {
             return null;
         }
+        HeapGuard.checkBriefcaseGrowth(committed == null ? 0 : Briefcase.measureChange(committed), value.length);
         if (value.length > LARGE_BRIEFCASE_BYTES) {
             setCommitted(value[0] == ValueTag.OBJECT ? splitFields(value) : new BriefcaseChange.Whole(value));
             return committed;

@@ -107,7 +107,7 @@ record ClusterLayout(int nodesPerMachine, int siteCount, List<Integer> ports) {
         }
     }
 
-    private static int findFreePort(List<Integer> excluded) throws IOException {
+    static int findFreePort(List<Integer> excluded) throws IOException {
         for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
             int port = FIRST_PORT + ThreadLocalRandom.current().nextInt(PORT_COUNT);
             try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LocalNode.HOST))) {

@@ -1,6 +1,9 @@
 package io.postrider.server.process;
 
 import io.postrider.core.log.PageAllocator;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.script.worker.HeapGuard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -82,6 +85,12 @@ public final class NodePageAllocator implements PageAllocator {
                 LOGGER.warn("Cannot close a scratch file in {}: {}", directory, exception.toString());
             }
         }
+    }
+
+    @Override
+    public @Nullable Failure checkHeapSpace() {
+        String shortage = HeapGuard.findShortage();
+        return shortage == null ? null : new Failure(ErrorCode.LIMIT_EXCEEDED, shortage);
     }
 
     private SizeClass getSizeClass(int pageBytes) {

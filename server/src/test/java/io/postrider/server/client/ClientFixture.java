@@ -35,6 +35,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Timeout(180)
 abstract class ClientFixture {
     static final int MAX_BACKLOG_BYTES = 8 << 20;
+    static final int MAX_BRIEFCASE_BYTES = 2 << 20;
 
     /** Records each body after changing the briefcase, so that a missing rollback shows. */
     static final GroupSpec RECORDER = PostriderClient.defineGroup("recorder", """
@@ -142,9 +143,11 @@ abstract class ClientFixture {
         private final LocalCluster cluster;
 
         SharedCluster() throws IOException {
-            Limits limits = new Limits(1 << 20, 64, 256, 256 << 20, 10_000, MAX_BACKLOG_BYTES, 64 << 20, 60);
-            cluster = LocalCluster.start(
-                    new LocalClusterOptions(directory).setLimits(limits).setAllowJavaHandlers(true));
+            Limits limits = new Limits(1 << 20, 64, 256, MAX_BRIEFCASE_BYTES, 10_000, MAX_BACKLOG_BYTES, 64 << 20, 60);
+            cluster = LocalCluster.start(new LocalClusterOptions(directory)
+                    .setLimits(limits)
+                    .setAllowJavaHandlers(true)
+                    .setJvmOptions(List.of("-Xmx256m")));
         }
 
         @Override
