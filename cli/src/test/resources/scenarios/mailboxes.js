@@ -20,6 +20,10 @@ assertEqual(readRecorded('boxes/0'), ['retained', 'new']);
 assertEqual(detachGroup('boxes/0', 'late'), { 'boxes/0': ['new'] });
 assertMatches(describeMailbox('boxes/0').groups[0].codeHash, /^[0-9a-f]{64}$/);
 assertThrows(() => attachGroup('boxes/0', recorder, { params: { other: true } }), 'GROUP_CONFLICT');
+for (const params of [{ low: 1, high: 2 }, { high: 2, low: 1 }]) {
+  attachGroup('boxes/0', defineGroup('range', { onMessage() {} }), { params });
+}
+detachGroup('boxes/0', 'range');
 
 // Every value type survives a send, a commit and a move.
 const body = [null, true, NaN, -Infinity, 2n ** 70n, 'é😀', Uint8Array.of(1, 255), new Map([[1, new Set(['a'])]]), new Date(5), { a: [] }];

@@ -2,6 +2,7 @@ package io.postrider.core.handler;
 
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.value.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,13 @@ public record GroupDefinition(
         GroupSpec.ErrorPolicy onError,
         int timeoutMs) {
     public boolean hasSameContent(GroupDefinition other) {
+        return Arrays.equals(params, other.params) && isEquivalentTo(other);
+    }
+
+    /** Unlike {@link #hasSameContent}, ignores the order of keys in the params. */
+    public boolean isEquivalentTo(GroupDefinition other) {
         return codeHash.equals(other.codeHash)
-                && Arrays.equals(params, other.params)
+                && Values.areEquivalent(params, other.params)
                 && onError == other.onError
                 && timeoutMs == other.timeoutMs;
     }

@@ -47,7 +47,7 @@ final class GroupLifecycle {
                 additions.add(definition);
             } else if (existing.isDetaching()) {
                 return Failures.describeSuspension(existing);
-            } else if (!existing.getLatestDefinition().hasSameContent(definition)) {
+            } else if (!existing.getLatestDefinition().isEquivalentTo(definition)) {
                 return new Failure(
                         ErrorCode.GROUP_CONFLICT,
                         "group '" + spec.name() + "' is attached to '" + mailbox.name

@@ -253,12 +253,16 @@ public class ClusterClient {
 
     public final CompletableFuture<List<NodeStatus>> listNodes() {
         return runner.runCall(
-                "listNodes", options, call -> call.setStep(new ClusterAdmin(router).listNodes(call::complete)));
+                "listNodes",
+                options,
+                call -> call.setStep(new ClusterAdmin(router, call::finish).listNodes(call::complete)));
     }
 
     public final CompletableFuture<ClusterStatus> getStatus() {
         return runner.runCall(
-                "getStatus", options, call -> call.setStep(new ClusterAdmin(router).getStatus(call::complete)));
+                "getStatus",
+                options,
+                call -> call.setStep(new ClusterAdmin(router, call::finish).getStatus(call::complete)));
     }
 
     /** Empties and retires the nodes that match {@code target}. Progress counts replicas. */
@@ -273,7 +277,7 @@ public class ClusterClient {
     public final CompletableFuture<List<Integer>> recover(RecoveryMode mode) {
         return runner.runCall("recover", options, call -> {
             call.setAbortHandler(failure -> new PostriderException(failure, true));
-            call.setStep(new ClusterAdmin(router).recover(mode, call::complete));
+            call.setStep(new ClusterAdmin(router, call::finish).recover(mode, call::complete));
         });
     }
 

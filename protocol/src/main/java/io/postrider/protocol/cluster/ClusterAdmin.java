@@ -25,8 +25,15 @@ public final class ClusterAdmin {
     private static final int DRAIN_POLL_INTERVAL_MS = 200;
 
     private final Router router;
+    private final Consumer<Failure> refusalListener;
 
     public ClusterAdmin(Router router) {
+        this(router, _ -> {});
+    }
+
+    /** Calls {@code refusalListener} when a node refuses its report to the caller's role, and so would count as down. */
+    public ClusterAdmin(Router router, Consumer<Failure> refusalListener) {
+        this.refusalListener = refusalListener;
         this.router = router;
     }
 
@@ -93,7 +100,11 @@ public final class ClusterAdmin {
                     .map(Topology.NodeEntry::info)
                     .toList();
             slot.setStep(ReportCollector.collectReports(
-                    router, nodes, isDetailed, reports -> callback.accept(new StatusBuilder(topology, reports))));
+                    router,
+                    nodes,
+                    isDetailed,
+                    refusalListener,
+                    reports -> callback.accept(new StatusBuilder(topology, reports))));
         });
         return slot;
     }

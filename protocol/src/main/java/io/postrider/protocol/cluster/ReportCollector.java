@@ -1,5 +1,6 @@
 package io.postrider.protocol.cluster;
 
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
@@ -24,11 +25,14 @@ public final class ReportCollector implements Cancellable {
     private final Router router;
     private final boolean isDetailed;
     private final Consumer<List<NodeReport>> callback;
+    private final Consumer<Failure> refusalListener;
     private final List<NodeReport> reports = new ArrayList<>();
     private final List<Cancellable> steps = new ArrayList<>();
     private int openCount = 1;
 
-    private ReportCollector(Router router, boolean isDetailed, Consumer<List<NodeReport>> callback) {
+    private ReportCollector(
+            Router router, boolean isDetailed, Consumer<Failure> refusalListener, Consumer<List<NodeReport>> callback) {
+        this.refusalListener = refusalListener;
         this.router = router;
         this.isDetailed = isDetailed;
         this.callback = callback;
@@ -37,17 +41,22 @@ public final class ReportCollector implements Cancellable {
 
     public static Cancellable collectDirectly(
             Router router, List<NodeInfo> nodes, boolean isDetailed, Consumer<List<NodeReport>> callback) {
-        ReportCollector collector = new ReportCollector(router, isDetailed, callback);
+        ReportCollector collector = new ReportCollector(router, isDetailed, _ -> {}, callback);
         nodes.forEach(collector::queryNode);
         return collector;
     }
 
     static Cancellable collectReports(
-            Router router, List<NodeInfo> nodes, boolean isDetailed, Consumer<List<NodeReport>> callback) {
+            Router router,
+            List<NodeInfo> nodes,
+            boolean isDetailed,
+            Consumer<Failure> refusalListener,
+            Consumer<List<NodeReport>> callback) {
+        ReportCollector collector = new ReportCollector(router, isDetailed, refusalListener, callback);
         if (nodes.size() <= MAX_DIRECT_NODES) {
-            return collectDirectly(router, nodes, isDetailed, callback);
+            nodes.forEach(collector::queryNode);
+            return collector;
         }
-        ReportCollector collector = new ReportCollector(router, isDetailed, callback);
         int groupSize = (int) Math.ceil(Math.sqrt(nodes.size()));
         for (int start = 0; start < nodes.size(); start += groupSize) {
             collector.new Group(nodes.subList(start, Math.min(start + groupSize, nodes.size()))).findDelegate();
@@ -70,6 +79,9 @@ public final class ReportCollector implements Cancellable {
     }
 
     private boolean addReports(Response response) {
+        if (response instanceof Failure failure && failure.code() == ErrorCode.UNAUTHORIZED) {
+            refusalListener.accept(failure);
+        }
         return response instanceof ClusterResponse.NodeReports result && reports.addAll(result.reports());
     }
 

@@ -3,8 +3,10 @@ package io.postrider.protocol.value;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,5 +96,20 @@ public final class Values {
             }
         }
         return fields;
+    }
+
+    /** Ignores the order of keys, which for {@code Map.of} and {@code Set.of} differs from one JVM to the next. */
+    public static boolean areEquivalent(byte @Nullable [] first, byte @Nullable [] second) {
+        if (Arrays.equals(first, second)) {
+            return true;
+        }
+        try {
+            return first != null
+                    && second != null
+                    && first.length == second.length
+                    && Objects.equals(decode(first), decode(second));
+        } catch (MalformedDataException _) {
+            return false;
+        }
     }
 }

@@ -209,6 +209,7 @@ class MailboxOperationsTest extends ClientFixture {
             assertFailsWith(ErrorCode.UNAUTHORIZED, device.getBriefcase(mailbox, "recorder"));
             assertFailsWith(ErrorCode.UNAUTHORIZED, device.attachGroup(selector, RECORDER));
             assertFailsWith(ErrorCode.UNAUTHORIZED, device.createMailbox(getChild(0)));
+            assertFailsWith(ErrorCode.UNAUTHORIZED, device.getStatus());
         }
     }
 }
