@@ -13,7 +13,8 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
-const formatCount = (count) => Math.round(count).toLocaleString('en-US');
+const formatCount = new Intl.NumberFormat('en-US', { maximumFractionDigits: 0 }).format;
+const formatFraction = (count, total) => `${formatCount(count)} of ${formatCount(total)}`;
 
 function formatBytes(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
@@ -25,6 +26,14 @@ const sortByField = (items, field) => items.toSorted((first, second) => second[f
 const createMailboxLink = (mailbox) => createElement('a', { href: `#${new URLSearchParams({ mailbox })}` }, mailbox);
 const createState = (text, isGood) => createElement('span', { className: isGood ? 'good' : 'bad' }, text);
 const formatSite = (site) => site || 'no site';
+const countDownNodes = (site) => site.nodeCount - site.upNodeCount;
+
+/** Puts sites with nodes down first. By traffic alone they would be the last of hundreds of rows. */
+function sortSites(sites) {
+  return sortByField(sites, 'messagesPerSecond').sort(
+    (first, second) => countDownNodes(second) - countDownNodes(first),
+  );
+}
 
 /** Returns a column that shows `field` as a bar relative to its maximum. */
 function createBarColumn(items, field) {
@@ -62,7 +71,11 @@ function createSummary(title, values, reasons = []) {
     { className: 'wide' },
     createElement('h2', {}, title),
     createElement('dl', {}, ...entries),
-    ...reasons.map((reason) => createElement('p', { className: 'bad' }, reason)),
+    createElement(
+      'div',
+      { className: 'rows reasons' },
+      ...reasons.map((reason) => createElement('p', { className: 'bad' }, reason)),
+    ),
   );
 }
 
@@ -87,13 +100,14 @@ async function fetchJson(path, query = {}) {
 
 async function renderOverview() {
   const status = await fetchJson('status');
-  const { sites, hottest } = status;
+  const { sites, hottest, moves, moveCount } = status;
+  const movesSuffix = moveCount > moves.length ? ` (${formatFraction(moves.length, moveCount)})` : '';
   return [
     createSummary(
       'Cluster',
       {
         Health: createState(status.healthy ? 'Healthy' : 'Unhealthy', status.healthy),
-        'Nodes up': `${sumField(sites, 'upNodeCount')} of ${sumField(sites, 'nodeCount')}`,
+        'Nodes up': formatFraction(sumField(sites, 'upNodeCount'), sumField(sites, 'nodeCount')),
         Mailboxes: formatCount(sumField(sites, 'mailboxCount')),
         'Messages/s': formatCount(sumField(sites, 'messagesPerSecond')),
         Backlog: formatBytes(status.backlogBytes),
@@ -103,16 +117,15 @@ async function renderOverview() {
       },
       status.reasons,
     ),
-    createTable('Sites', sortByField(sites, 'messagesPerSecond'), {
+    createTable(`Sites (${formatCount(sites.length)})`, sortSites(sites), {
       Site: (site) => site.name,
-      'Nodes up': (site) =>
-        createState(`${site.upNodeCount} of ${site.nodeCount}`, site.upNodeCount === site.nodeCount),
+      'Nodes up': (site) => createState(formatFraction(site.upNodeCount, site.nodeCount), countDownNodes(site) === 0),
       Mailboxes: (site) => formatCount(site.mailboxCount),
       'Accepted messages/s': createBarColumn(sites, 'messagesPerSecond'),
     }),
-    createTable('Moves in progress', status.moves, {
+    createTable(`Moves in progress${movesSuffix}`, moves, {
       Mailbox: (move) => createMailboxLink(move.mailbox),
-      Destination: (move) => `shard ${move.destinationShardId}`,
+      Destination: (move) => move.destinationSite || `shard ${move.destinationShardId}`,
       Phase: (move) => move.phase,
       Age: (move) => `${formatCount(move.ageMs)} ms`,
     }),

@@ -34,7 +34,7 @@ final class StatusEndpoint {
             long moveCount,
             List<Site> sites,
             List<Hot> hottest,
-            List<ShardReport.Move> moves,
+            List<Move> moves,
             List<ShardReport.Problem> problems) {}
 
     record Site(String name, int nodeCount, int upNodeCount, long mailboxCount, double messagesPerSecond) {
@@ -47,6 +47,9 @@ final class StatusEndpoint {
                     messagesPerSecond + other.messagesPerSecond);
         }
     }
+
+    /** {@code destinationSite} is empty if the destination shard has not reported. */
+    record Move(String mailbox, int destinationShardId, String destinationSite, String phase, long ageMs) {}
 
     record Hot(String mailbox, double messagesPerSecond, String site, List<SiteTraffic> traffic) {}
 
@@ -81,16 +84,31 @@ final class StatusEndpoint {
                 reports.stream().mapToLong(ShardReport::moveCount).sum(),
                 summarizeSites(status),
                 describeHottest(reports),
-                reports.stream()
-                        .flatMap(report -> report.moves().stream())
-                        .sorted(Comparator.comparingLong(ShardReport.Move::ageMs)
-                                .reversed())
-                        .limit(MAX_LIST_SIZE)
-                        .toList(),
+                describeMoves(status),
                 reports.stream()
                         .flatMap(report -> report.problems().stream())
                         .limit(MAX_LIST_SIZE)
                         .toList());
+    }
+
+    private static List<Move> describeMoves(ClusterStatus status) {
+        Map<Long, String> sitesByNode = new HashMap<>();
+        status.nodes()
+                .forEach(node -> sitesByNode.put(node.info().id(), node.info().site()));
+        Map<Integer, String> sitesByShard = new HashMap<>();
+        status.reports()
+                .forEach(report -> sitesByShard.put(report.shardId(), sitesByNode.getOrDefault(report.leaderId(), "")));
+        return status.reports().stream()
+                .flatMap(report -> report.moves().stream())
+                .sorted(Comparator.comparingLong(ShardReport.Move::ageMs).reversed())
+                .limit(MAX_LIST_SIZE)
+                .map(move -> new Move(
+                        move.mailbox(),
+                        move.destinationShardId(),
+                        sitesByShard.getOrDefault(move.destinationShardId(), ""),
+                        move.phase(),
+                        move.ageMs()))
+                .toList();
     }
 
     /** Rates are averages since the previous collection. */
