@@ -6,7 +6,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
@@ -34,8 +34,15 @@ class ConnectionPool:
         self._url_index = 0
         self._idle_connections: list[http.client.HTTPConnection] = []
 
-    def call_once(self, method: str, path: str, query: Mapping[str, Any], body: str | None = None) -> Any:
-        """Returns the parsed response, or raises PostriderError."""
+    def call_once(
+        self,
+        method: str,
+        path: str,
+        query: Mapping[str, Any],
+        body: str | None = None,
+        on_sent: Callable[[], None] = lambda: None,
+    ) -> Any:
+        """Returns the parsed response, or raises PostriderError. `on_sent` runs once the request is written."""
         query = {"timeoutMs": ATTEMPT_TIMEOUT_MS, **query}
         url_index, connection = self._acquire_connection()
         try:
@@ -44,6 +51,7 @@ class ConnectionPool:
             assert connection.sock is not None
             connection.sock.settimeout(query["timeoutMs"] / 1000 + _SILENCE_SECONDS)
             connection.request(method, f"{path}?{urlencode(query)}", body, self._headers)
+            on_sent()
             response = connection.getresponse()
             result = json.loads(response.read())
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as cause:

@@ -157,7 +157,8 @@ class Sender:
             return
         body = f"[{','.join(format_item(channel, bodies) for channel, bodies in runs.items())}]"
         try:
-            results = [parse_error(result) or result for result in self._pool.call_once("POST", path, {}, body)]
+            response = self._pool.call_once("POST", path, {}, body, self._notify_waiters)
+            results = [parse_error(result) or result for result in response]
             if any(isinstance(result, PostriderError) and result.code == "TIMEOUT" for result in results):
                 self._pool.switch_node()  # This node may be partitioned from the mailbox.
         except PostriderError as error:
@@ -165,6 +166,13 @@ class Sender:
         with self._lock:
             for (channel, bodies), result in zip(runs.items(), results):
                 channel.apply_result(bodies, result)
+            # A producer holds the interpreter lock while it encodes. If a full request is ready, it is written before
+            # the producer wakes, so that encoding overlaps with the node's work.
+            if any(channel.error or channel.buffered_bytes < BATCH_BYTES for channel in runs):
+                self._progress.notify_all()
+
+    def _notify_waiters(self) -> None:
+        with self._lock:
             self._progress.notify_all()
 
 

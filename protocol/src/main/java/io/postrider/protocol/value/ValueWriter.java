@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
@@ -11,11 +12,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes encoded values without allocating. After {@code beginObject}, {@code beginArray}, {@code beginSet} or
+ * Writes encoded values into a reused buffer. After {@code beginObject}, {@code beginArray}, {@code beginSet} or
  * {@code beginMap}, the caller writes exactly the announced number of values. Not thread-safe.
  */
 public final class ValueWriter {
     static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+
+    /** From this length, the JDK's vectorized conversions are worth their two temporary arrays. */
+    private static final int MIN_BULK_STRING_LENGTH = 4096;
 
     private final ByteWriter output;
 
@@ -87,6 +91,9 @@ public final class ValueWriter {
     }
 
     public ValueWriter writeString(String value) {
+        if (value.length() >= MIN_BULK_STRING_LENGTH) {
+            return writeLongString(value);
+        }
         int start = output.getSize();
         int length = value.length();
         writeHeader(ValueTag.LATIN1, length);
@@ -201,6 +208,16 @@ public final class ValueWriter {
             keys[index++] = string;
         }
         return ObjectShape.of(keys);
+    }
+
+    private ValueWriter writeLongString(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.ISO_8859_1);
+        if (!new String(bytes, StandardCharsets.ISO_8859_1).equals(value)) {
+            return writeUtf16(value);
+        }
+        output.writeByte(ValueTag.LATIN1);
+        output.writeBytes(bytes);
+        return this;
     }
 
     private ValueWriter writeUtf16(String value) {

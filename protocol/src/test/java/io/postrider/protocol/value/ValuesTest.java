@@ -55,6 +55,13 @@ class ValuesTest {
                 .withMessageStartingWith("invalid");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "é", "?", "€", "\ud83d\ude00", "\ud800"})
+    void longStringKeepsEveryCharacter(String suffix) {
+        String text = "a".repeat(5000) + suffix;
+        assertThat(Values.decode(Values.encode(text))).isEqualTo(text);
+    }
+
     @Test
     void integersKeepEveryDigit() {
         assertThat(Values.decode(JsonValues.parseJson("[1.0, 9007199254740991, 9007199254740993]")))
@@ -103,6 +110,8 @@ class ValuesTest {
                 .reset(JsonValues.parseJson("{\"kind\":\"probe\",\"tags\":[{\"a\":1}],\"celsius\":91.5}"));
         assertThat(view.getDouble("celsius")).isEqualTo(91.5);
         assertThat(view.getString("kind")).isEqualTo("probe");
+        assertThat(view.hasField("tags")).isTrue();
+        assertThat(view.hasField("volts")).isFalse();
         assertThatThrownBy(() -> view.getInt("celsius")).hasMessage("expected an int32, found 91.5");
         assertThatThrownBy(() -> view.getInt("volts")).hasMessage("object has no field 'volts'");
     }

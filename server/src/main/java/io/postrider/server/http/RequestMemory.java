@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
@@ -86,7 +87,11 @@ final class RequestMemory {
     private static long estimateTreeBytes(Slice body) {
         long valueCount = 0;
         boolean inString = false;
-        for (int index = body.offset(); index < body.offset() + body.length(); index++) {
+        int end = body.offset() + body.length();
+        for (int index = body.offset(); index < end; index++) {
+            if (inString) {
+                index = skipPlainText(body.array(), index, end);
+            }
             byte next = body.array()[index];
             if (next == '\\') {
                 index++;
@@ -98,5 +103,22 @@ final class RequestMemory {
             }
         }
         return valueCount * TREE_BYTES_PER_VALUE + (long) body.length() * TREE_BYTES_PER_BYTE;
+    }
+
+    /** Skips groups of 8 bytes without a quote, backslash or zero byte. The result is below {@code end}. */
+    private static int skipPlainText(byte[] array, int start, int end) {
+        int index = start;
+        for (; index < end - Long.BYTES; index += Long.BYTES) {
+            long word = LittleEndian.getLong(array, index);
+            if (containsByte(word, '"') || containsByte(word, '\\') || containsByte(word, 0)) {
+                break;
+            }
+        }
+        return index;
+    }
+
+    private static boolean containsByte(long word, int value) {
+        long difference = word ^ (value * 0x0101010101010101L);
+        return ((difference - 0x0101010101010101L) & ~difference & 0x8080808080808080L) != 0;
     }
 }
