@@ -159,7 +159,7 @@ public final class Channel {
         if (current != null) {
             try {
                 current.onFailed(exception);
-            } catch (RuntimeException listenerException) {
+            } catch (RuntimeException | Error listenerException) {
                 LOGGER.error("onFailed threw for mailbox {}", mailbox, listenerException);
             }
         }
@@ -192,7 +192,7 @@ public final class Channel {
             if (current != null) {
                 try {
                     current.onAcknowledged(sequence);
-                } catch (RuntimeException exception) {
+                } catch (RuntimeException | Error exception) {
                     LOGGER.error("onAcknowledged threw for mailbox {}", mailbox, exception);
                 }
             }

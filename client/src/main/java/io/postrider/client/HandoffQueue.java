@@ -2,6 +2,7 @@ package io.postrider.client;
 
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.sending.SendChannel;
 import java.util.ArrayDeque;
@@ -38,11 +39,12 @@ final class HandoffQueue {
 
     // Only the loop uses these two.
     private long releasedBytes;
-    private boolean publishScheduled;
+    private final CoalescedTask publication;
 
     HandoffQueue(EventLoop loop, long clientLimitBytes) {
         this.loop = loop;
         this.clientLimitBytes = clientLimitBytes;
+        publication = new CoalescedTask(loop::execute, this::publishReleasedBytes);
     }
 
     /** Returns false if the buffer is full, and throws if the channel takes no more messages. */
@@ -120,15 +122,13 @@ final class HandoffQueue {
     /** Frees space and wakes blocked producers, once for all acknowledgements of a loop iteration. Runs on the loop. */
     void releaseBytes(long byteCount) {
         releasedBytes += byteCount;
-        if (!publishScheduled) {
-            publishScheduled = true;
-            loop.execute(() -> {
-                publishScheduled = false;
-                synchronized (lock) {
-                    publishedReleasedBytes = releasedBytes;
-                    lock.notifyAll();
-                }
-            });
+        publication.request();
+    }
+
+    private void publishReleasedBytes() {
+        synchronized (lock) {
+            publishedReleasedBytes = releasedBytes;
+            lock.notifyAll();
         }
     }
 

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostriderClient extends ClusterClient implements AutoCloseable {
     private static final long CONNECT_TIMEOUT_MS = 15_000;
-    private static final int ALL_HANDLERS_MASK = (1 << Handler.values().length) - 1;
 
     private final Transport transport;
     private final Router router;
@@ -222,6 +221,6 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         byte[] encodedParams =
                 params == null ? null : BodyEncoder.encodeValue(params).copyBytes();
         return new GroupSpec(
-                name, new GroupCode(language, content, className, ALL_HANDLERS_MASK), encodedParams, null, 0);
+                name, new GroupCode(language, content, className, Handler.ALL_MASK), encodedParams, null, 0);
     }
 }

@@ -101,15 +101,15 @@ public record ClusterFile(
     }
 
     public ClusterFile withRole(Role newRole) {
-        return copy(newRole, seeds, routes);
+        return createCopy(newRole, seeds, routes);
     }
 
     public ClusterFile withSeeds(List<String> newSeeds) {
-        return copy(role, newSeeds, routes);
+        return createCopy(role, newSeeds, routes);
     }
 
     public ClusterFile withRoutes(Map<String, String> newRoutes) {
-        return copy(role, seeds, newRoutes);
+        return createCopy(role, seeds, newRoutes);
     }
 
     /** Omits the secrets. */
@@ -118,7 +118,7 @@ public record ClusterFile(
         return "ClusterFile[clusterId=" + clusterId + ", role=" + role + ", seeds=" + seeds + "]";
     }
 
-    private ClusterFile copy(Role newRole, List<String> newSeeds, Map<String, String> newRoutes) {
+    private ClusterFile createCopy(Role newRole, List<String> newSeeds, Map<String, String> newRoutes) {
         return new ClusterFile(
                 clusterId,
                 newRole,

@@ -36,12 +36,12 @@ final class InboundConnection extends Connection {
         attachChannel(
                 channel, preamble.tls() ? loop.getTransport().getTlsContexts().getServerContext() : null);
         if (preamble.version() != Preamble.VERSION) {
-            reject(
+            rejectHandshake(
                     "wire format version " + preamble.version() + " is unknown; the node has version "
                             + Preamble.VERSION,
                     true);
         } else if (!preamble.tls() && !loopback) {
-            reject("a connection that is not on loopback must use TLS", true);
+            rejectHandshake("a connection that is not on loopback must use TLS", true);
         }
     }
 
@@ -52,7 +52,7 @@ final class InboundConnection extends Connection {
         } else if (!isAuthenticated() && challenged != null && message instanceof Handshake.Proof proof) {
             byte[] expected =
                     Handshake.computeProof(cluster.deriveToken(challenged.role()), "client", challenged, nonce);
-            authenticate(challenged, expected, proof.mac());
+            authenticatePeer(challenged, expected, proof.mac());
         } else {
             throw new MalformedDataException("unexpected " + message.getClass().getSimpleName());
         }
@@ -61,23 +61,23 @@ final class InboundConnection extends Connection {
     private void answerHello(Handshake.Hello hello) {
         String token = cluster.deriveToken(hello.role());
         if (!hello.clusterId().equals(cluster.clusterId())) {
-            reject("the node belongs to cluster " + cluster.clusterId(), true);
+            rejectHandshake("the node belongs to cluster " + cluster.clusterId(), true);
         } else if (hello.targetNodeId() != 0 && hello.targetNodeId() != self.id()) {
-            reject("the address belongs to another node", false);
+            rejectHandshake("the address belongs to another node", false);
         } else if (preamble.tls()) {
-            authenticate(
+            authenticatePeer(
                     hello, token.getBytes(StandardCharsets.UTF_8), hello.token().getBytes(StandardCharsets.UTF_8));
         } else if (hello.targetPort() != self.port() && hello.targetPort() != localPort) {
-            reject("the node advertises port " + self.port() + ", not " + hello.targetPort(), true);
+            rejectHandshake("the node advertises port " + self.port() + ", not " + hello.targetPort(), true);
         } else {
             challenged = hello;
             sendHandshake(new Handshake.Challenge(nonce, Handshake.computeProof(token, "server", hello, nonce)));
         }
     }
 
-    private void authenticate(Handshake.Hello hello, byte[] expected, byte[] actual) {
+    private void authenticatePeer(Handshake.Hello hello, byte[] expected, byte[] actual) {
         if (!MessageDigest.isEqual(expected, actual)) {
-            reject(describeWrongToken(hello.role()), true);
+            rejectHandshake(describeWrongToken(hello.role()), true);
             return;
         }
         RemotePeer peer = hello.role() == Role.NODE && hello.nodeId() != 0 && hello.targetNodeId() != 0
@@ -89,7 +89,7 @@ final class InboundConnection extends Connection {
     }
 
     /** Leaves closing to the client or the handshake timeout: closing with unread input could reset the connection. */
-    private void reject(String reason, boolean permanent) {
+    private void rejectHandshake(String reason, boolean permanent) {
         loop.getTransport().getStatistics().rejectedConnections().increment();
         discardInput();
         sendHandshake(new Handshake.Rejected(reason, permanent));

@@ -3,6 +3,7 @@ package io.postrider.bench.cluster;
 import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.Progress;
+import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
 import io.postrider.server.local.LocalNode;

@@ -2,6 +2,7 @@ package io.postrider.bench.cluster;
 
 import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.RunClock;
+import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import java.util.HashMap;
 import java.util.List;

@@ -84,17 +84,17 @@ final class BacklogScenario extends Scenario {
             report.addFigure("heapMiB", heapMiB)
                     .addFigure("backlogMiB", cluster.describeMailbox(mailbox).backlogBytes() >> 20)
                     .addFigure("diskMiB", owned.getMonitor().measureDiskMiB());
-            timeStep(
+            measureStep(
                     "moveMs",
                     report,
                     () -> client.moveMailbox(selector, layout.getLocation(0, 1)).join());
             int ownerIndex = owned.findMachineIndex(
                     cluster.describeMailbox(mailbox).node().machine());
-            timeStep("failoverMs", report, () -> {
+            measureStep("failoverMs", report, () -> {
                 owned.getProcesses().killMachine(ownerIndex);
                 cluster.describeMailbox(mailbox);
             });
-            timeStep("catchUpMs", report, () -> {
+            measureStep("catchUpMs", report, () -> {
                 client.replaceGroup(selector, plan.defineAuditGroup(GROUP)).join();
                 client.waitUntilHandled(selector).join();
             });
@@ -122,7 +122,7 @@ final class BacklogScenario extends Scenario {
         return results.getFirst();
     }
 
-    private static void timeStep(String key, Report report, Runnable step) {
+    private static void measureStep(String key, Report report, Runnable step) {
         long startMicros = RunClock.getMicros();
         step.run();
         double elapsedMs = RunClock.toMillis(RunClock.getMicros() - startMicros);

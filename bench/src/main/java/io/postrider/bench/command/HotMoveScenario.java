@@ -136,7 +136,7 @@ final class HotMoveScenario extends Scenario {
             long periodMicros = warmUp.measuredSeconds() * RunClock.SECOND / hopCount;
             PhaseRecord record = campaign.runPhase(phase, observer, running -> {
                 RunClock.sleepUntil(running.getWindowStartMicros());
-                hopMailbox(cluster, campaign.getLoad(), observer, periodMicros, report);
+                moveMailboxRepeatedly(cluster, campaign.getLoad(), observer, periodMicros, report);
                 running.endWindow();
             });
             record.load().addFigures(report);
@@ -154,7 +154,7 @@ final class HotMoveScenario extends Scenario {
                 .join();
     }
 
-    private void hopMailbox(
+    private void moveMailboxRepeatedly(
             BenchCluster cluster, MailboxLoad<?> load, PauseObserver observer, long periodMicros, Report report) {
         String mailbox = load.getLayout().getMailbox(0);
         long minBacklog = Long.MAX_VALUE;

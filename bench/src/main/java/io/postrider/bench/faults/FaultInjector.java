@@ -1,10 +1,10 @@
 package io.postrider.bench.faults;
 
 import io.postrider.bench.cluster.BenchCluster;
-import io.postrider.bench.cluster.Directories;
 import io.postrider.bench.cluster.OwnedCluster;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
+import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalNode;
 import java.nio.file.Path;

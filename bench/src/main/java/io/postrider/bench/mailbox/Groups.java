@@ -4,12 +4,9 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.Values;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import io.postrider.script.resource.TextResources;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Objects;
 
 /** Loads the benchmarks' handler groups from the resource directory {@code io/postrider/bench/groups}. */
 public final class Groups {
@@ -45,10 +42,6 @@ public final class Groups {
     }
 
     private static String readSource(String fileName) {
-        try (InputStream input = Groups.class.getResourceAsStream("/io/postrider/bench/groups/" + fileName)) {
-            return new String(Objects.requireNonNull(input, fileName).readAllBytes(), StandardCharsets.UTF_8);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        return TextResources.readText("/io/postrider/bench/groups/" + fileName);
     }
 }

@@ -3,11 +3,11 @@ package io.postrider.cli.demo;
 import io.postrider.bench.device.DeviceFleet;
 import io.postrider.bench.device.FleetRun;
 import io.postrider.cli.command.RunCommand;
-import io.postrider.cli.io.Directories;
 import io.postrider.cli.io.TextFiles;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.Selector;
+import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
 import java.io.IOException;
@@ -75,7 +75,7 @@ public final class DemoCommand implements Callable<Integer> {
             isExact = runCampaign(cluster, client, directory);
         } finally {
             if (isExact) {
-                Directories.deleteRecursively(directory);
+                Directories.deleteTree(directory);
             } else {
                 printProgress("The demo failed; the nodes' logs and data remain in %s", directory);
             }

@@ -1,14 +1,12 @@
 package io.postrider.cli.io;
 
+import io.postrider.script.resource.TextResources;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
 
 /** Reads and writes users' UTF-8 files. Each failure is an {@link UncheckedIOException} that names the path. */
 public final class TextFiles {
@@ -42,12 +40,7 @@ public final class TextFiles {
 
     /** Reads a resource whose name is relative to the package {@code io.postrider.cli}. */
     public static String readResource(String name) {
-        try (InputStream input =
-                Objects.requireNonNull(TextFiles.class.getResourceAsStream("/io/postrider/cli/" + name), name)) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8).replace("\r\n", "\n");
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read the resource " + name, exception);
-        }
+        return TextResources.readText("/io/postrider/cli/" + name);
     }
 
     static String removeByteOrderMark(String text) {

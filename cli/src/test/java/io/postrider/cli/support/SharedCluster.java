@@ -1,10 +1,10 @@
 package io.postrider.cli.support;
 
-import io.postrider.cli.io.Directories;
 import io.postrider.cli.io.TextFiles;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
+import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
 import java.io.IOException;
@@ -19,10 +19,10 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class SharedCluster implements BeforeEachCallback, AfterEachCallback {
     private record Resource(Path directory, LocalCluster cluster, PostriderClient client) implements AutoCloseable {
         @Override
-        public void close() throws IOException {
+        public void close() {
             client.close();
             cluster.close();
-            Directories.deleteRecursively(directory);
+            Directories.deleteTree(directory);
         }
     }
 

@@ -128,7 +128,7 @@ final class ShardAllocator {
         int voterCount = Math.min(Membership.REPLICA_COUNT, nodeIds.size());
         List<Long> desiredIds = new ArrayList<>(nodeIds.subList(0, voterCount));
         if (!owner.isActive()) {
-            // Spreads the leadership of one node's orphans over its neighbours.
+            // Spreads the leadership of one node's orphans over its neighbors.
             Collections.rotate(desiredIds, shardId);
         }
         return new Goal(info.id(), desiredIds, List.copyOf(nodeIds.subList(voterCount, nodeIds.size())));

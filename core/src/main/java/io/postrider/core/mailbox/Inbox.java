@@ -155,7 +155,7 @@ public final class Inbox {
         compactedOffset = firstOffset;
         int size = (int) (nextOffset - firstOffset);
         if (ring.length > 8 * Math.max(size, MIN_CAPACITY)) {
-            resize(Integer.highestOneBit(Math.max(size, MIN_CAPACITY)) * 2);
+            resizeReferences(Integer.highestOneBit(Math.max(size, MIN_CAPACITY)) * 2);
         }
     }
 
@@ -178,13 +178,13 @@ public final class Inbox {
 
     private void addReference(long reference) {
         if (nextOffset - firstOffset == ring.length) {
-            resize(Math.max(MIN_CAPACITY, ring.length * 2));
+            resizeReferences(Math.max(MIN_CAPACITY, ring.length * 2));
         }
         ring[getIndex(nextOffset++)] = reference;
         byteCount += store.getLength(reference);
     }
 
-    private void resize(int capacity) {
+    private void resizeReferences(int capacity) {
         long[] resized = new long[capacity];
         for (long offset = firstOffset; offset < nextOffset; offset++) {
             resized[(int) offset & (capacity - 1)] = getReference(offset);

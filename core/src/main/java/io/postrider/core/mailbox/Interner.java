@@ -42,8 +42,8 @@ public final class Interner {
 
     GroupDefinition internDefinition(GroupDefinition definition) {
         byte[] params = definition.params();
-        GroupCode code = intern(definition.codeHash(), definition::code);
-        return intern(
+        GroupCode code = internValue(definition.codeHash(), definition::code);
+        return internValue(
                 new DefinitionKey(
                         definition.name(),
                         definition.codeHash(),
@@ -60,7 +60,7 @@ public final class Interner {
     }
 
     public Channel.Sender internSender(SenderIdentity identity) {
-        return intern(
+        return internValue(
                 identity, () -> new Channel.Sender(identity, identity.name().getBytes(StandardCharsets.UTF_8)));
     }
 
@@ -71,7 +71,7 @@ public final class Interner {
     }
 
     @SuppressWarnings("unchecked")
-    private <T> T intern(Object key, Supplier<T> factory) {
+    private <T> T internValue(Object key, Supplier<T> factory) {
         return (T) current.computeIfAbsent(key, _ -> Objects.requireNonNullElseGet(previous.get(key), factory));
     }
 }

@@ -62,7 +62,7 @@ public final class MessageStore {
     long addEvent(
             Handler kind, long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
         int length = EventRecord.HEADER_BYTES + sender.length + bodyLength;
-        long reference = allocate(length, false);
+        long reference = allocateRecord(length, false);
         int position = getPosition(reference);
         getPage(reference)
                 .buffer
@@ -76,7 +76,7 @@ public final class MessageStore {
     }
 
     long addRecord(byte[] source, int offset, int length) {
-        long reference = allocate(length, false);
+        long reference = allocateRecord(length, false);
         getPage(reference).buffer.put(getPosition(reference), source, offset, length);
         return source[offset + EventRecord.KIND] == Handler.MESSAGE.ordinal() ? reference : reference | NOT_MESSAGE;
     }
@@ -150,7 +150,7 @@ public final class MessageStore {
             return reference;
         }
         int length = getLength(reference);
-        long copy = allocate(length, true);
+        long copy = allocateRecord(length, true);
         getPage(copy).buffer.put(getPosition(copy), source.buffer, getPosition(reference), length);
         release(reference);
         return copy | (reference & NOT_MESSAGE);
@@ -169,7 +169,7 @@ public final class MessageStore {
         liveBytes = 0;
     }
 
-    private long allocate(int length, boolean forCompaction) {
+    private long allocateRecord(int length, boolean forCompaction) {
         boolean dedicated = length > pageBytes / 4;
         Page page = dedicated ? addPage(length) : forCompaction ? compactionPage : appendPage;
         if (page == null || (!dedicated && page.usedBytes + length > pageBytes)) {

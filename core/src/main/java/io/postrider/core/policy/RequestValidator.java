@@ -5,7 +5,7 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
-import java.nio.charset.StandardCharsets;
+import io.postrider.protocol.rpc.Refusals;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,11 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks names and handler groups before they reach a log. Each method returns null for valid input. */
 public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
     public @Nullable Failure validateName(String kind, String name) {
-        if (name.isEmpty()) {
-            return new Failure(ErrorCode.INVALID_ARGUMENT, kind + " name is empty");
-        }
-        return validateSize(
-                kind + " name", name.getBytes(StandardCharsets.UTF_8).length, "maxNameBytes", limits.maxNameBytes());
+        return Refusals.checkName(kind, name, limits);
     }
 
     public @Nullable Failure validateMailboxName(String name) {
@@ -48,7 +44,7 @@ public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
     }
 
     public @Nullable Failure validateMessageSize(String subject, long byteCount) {
-        return validateSize(subject, byteCount, "maxMessageBytes", limits.maxMessageBytes());
+        return Refusals.checkMessageSize(subject, byteCount, limits);
     }
 
     private @Nullable Failure validateGroup(GroupSpec group) {
@@ -68,13 +64,5 @@ public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
                 : validateMessageSize(
                         "code and params of group '" + group.name() + "'",
                         (long) group.code().content().length + (params == null ? 0 : params.length));
-    }
-
-    private static @Nullable Failure validateSize(String subject, long byteCount, String limitName, long limit) {
-        return byteCount <= limit
-                ? null
-                : new Failure(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        subject + " has " + byteCount + " bytes; " + limitName + " is " + limit);
     }
 }

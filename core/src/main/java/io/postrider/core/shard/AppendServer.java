@@ -91,7 +91,7 @@ final class AppendServer {
             if (leadership.log.isDiskFull()) {
                 proposeExcept(batch, _ -> true, Reason.DISK_FULL);
             } else if (moves.throttledMailboxIds.isEmpty()) {
-                propose(batch.runs(), batch.responder());
+                proposeRuns(batch.runs(), batch.responder());
             } else {
                 proposeExcept(batch, moves.throttledMailboxIds::contains, Reason.THROTTLED);
             }
@@ -101,7 +101,7 @@ final class AppendServer {
         }
     }
 
-    private void propose(Slice runs, Consumer<Response> responder) {
+    private void proposeRuns(Slice runs, Consumer<Response> responder) {
         leadership.counters.acceptedBytes += runs.length();
         List<Integer> destinations = moves.listDestinations(runs);
         leadership.propose(
@@ -137,7 +137,7 @@ final class AppendServer {
             batch.responder().accept(new DataResponse.Appended(refusals));
             return;
         }
-        propose(admitted.toSlice(), response -> {
+        proposeRuns(admitted.toSlice(), response -> {
             for (RunRefusal refusal : ((DataResponse.Appended) response).refusals()) {
                 refusals.add(new RunRefusal(
                         admittedIndexes.getInt(refusal.runIndex()),

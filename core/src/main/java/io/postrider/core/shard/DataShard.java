@@ -12,9 +12,8 @@ import io.postrider.core.state.ShardState;
 import io.postrider.core.state.SnapshotReader;
 import io.postrider.core.state.SnapshotWriter;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
@@ -75,10 +74,7 @@ public final class DataShard implements ShardService {
         if (request instanceof DataRequest dataRequest) {
             Objects.requireNonNull(leader).onRequest(dataRequest, role, responder);
         } else {
-            responder.accept(new Failure(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "data shard " + context.shardId() + " does not serve "
-                            + request.getClass().getSimpleName()));
+            responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
         }
     }
 

@@ -102,15 +102,15 @@ final class HeldRequest {
 
     private void limitHold(long maxHoldMs) {
         if (finishedCount == items.size()) {
-            answer();
+            sendResponse();
         } else if (maxHoldMs < holdMs) {
             holdMs = maxHoldMs;
             deadline.cancel();
-            deadline = leadership.schedule(maxHoldMs, this::answer);
+            deadline = leadership.schedule(maxHoldMs, this::sendResponse);
         }
     }
 
-    private void answer() {
+    private void sendResponse() {
         answered = true;
         deadline.cancel();
         onAnswered.accept(this);

@@ -114,7 +114,7 @@ final class OutgoingMove {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
-            transfer.copyRound(this::advance, this::abort);
+            transfer.copyRound(this::advance, this::abortMove);
         } else if (haveRunningHandlersCommitted()) {
             phase = Phase.DEPARTING;
             leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId));
@@ -146,7 +146,7 @@ final class OutgoingMove {
             transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, reservationId);
             advance();
         } else {
-            abort((Failure) response);
+            abortMove((Failure) response);
         }
     }
 
@@ -164,14 +164,14 @@ final class OutgoingMove {
         if (getIdleMs() < STALL_TIMEOUT_MS) {
             stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
         } else {
-            abort(new Failure(
+            abortMove(new Failure(
                     ErrorCode.MOVE_ABORTED,
                     "destination shard " + destinationShardId + " of '" + mailbox.name + "' did not answer for "
                             + STALL_TIMEOUT_MS + " ms"));
         }
     }
 
-    private void abort(Failure failure) {
+    private void abortMove(Failure failure) {
         cancel();
         leadership.propose(new Command.AbortMove(mailbox.id, moveId, failure));
     }

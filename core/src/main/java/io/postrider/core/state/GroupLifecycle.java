@@ -73,7 +73,7 @@ final class GroupLifecycle {
                     ImmutableLists.append(group.getReplacements(), new Group.Replacement(offset, definition)));
         }
         if (group.error != null && !advanceReplacements(group)) {
-            restart(group);
+            restartGroup(group);
         }
         return OperationResult.COMPLETED;
     }
@@ -95,7 +95,7 @@ final class GroupLifecycle {
         group.setReplacements(pending.stream()
                 .map(replacement -> new Group.Replacement(group.cursor, replacement.definition()))
                 .toList());
-        restart(group);
+        restartGroup(group);
         return true;
     }
 
@@ -104,7 +104,7 @@ final class GroupLifecycle {
         if (error != null && skip && getDueHandler(group) != Handler.ATTACH) {
             skipStep(group, error);
         } else if (error != null) {
-            restart(group);
+            restartGroup(group);
         }
         return OperationResult.COMPLETED;
     }
@@ -117,7 +117,7 @@ final class GroupLifecycle {
         }
         beginDetach(group);
         if (operation.force()) {
-            return remove(group);
+            return removeGroup(group);
         }
         if (!operation.awaitResult()) {
             return OperationResult.COMPLETED;
@@ -134,7 +134,7 @@ final class GroupLifecycle {
     }
 
     void suspend(Group group, HandlerError error) {
-        restart(group);
+        restartGroup(group);
         group.error = error;
         if (!group.detachRequests.isEmpty()) {
             completeDetachRequests(group, Failures.describeSuspension(group));
@@ -148,15 +148,10 @@ final class GroupLifecycle {
     void skipStep(Group group, HandlerError error) {
         Handler handler = getDueHandler(group);
         Inbox inbox = group.mailbox.inbox;
-        String subject = switch (handler) {
-            case ATTACH -> "onAttach";
-            case MESSAGE -> "onMessage";
-            case TIMER -> "onTimer " + inbox.readEvent(group.cursor).name();
-            case ARRIVAL -> "onArrival";
-            case FAILOVER -> "onFailover";
-            case REPLACE -> "migrateBriefcase";
-            case DETACH -> "onDetach";
-        };
+        String subject = handler.getFunctionName()
+                + (handler == Handler.TIMER
+                        ? " " + inbox.readEvent(group.cursor).name()
+                        : "");
         group.mailbox
                 .getOrCreateDiagnostics()
                 .addDeadLetter(
@@ -167,7 +162,7 @@ final class GroupLifecycle {
         if (group.cursor < group.getStopOffset()) {
             group.cursor++;
         }
-        restart(group);
+        restartGroup(group);
         completeStep(group, handler);
     }
 
@@ -180,7 +175,7 @@ final class GroupLifecycle {
                 group.definition = replacements.getFirst().definition();
                 group.setReplacements(replacements.subList(1, replacements.size()));
             }
-            case DETACH -> remove(group);
+            case DETACH -> removeGroup(group);
             default -> {}
         }
     }
@@ -202,7 +197,7 @@ final class GroupLifecycle {
         }
     }
 
-    private OperationResult remove(Group group) {
+    private OperationResult removeGroup(Group group) {
         OperationResult result = new OperationResult.Detached(
                 group.briefcase == null ? null : group.briefcase.read(),
                 group.mailbox.inbox.countMessages(group.cursor, group.getDetachOffset()));
@@ -217,7 +212,7 @@ final class GroupLifecycle {
         group.detachRequests = List.of();
     }
 
-    private void restart(Group group) {
+    private void restartGroup(Group group) {
         group.error = null;
         group.failureCount = 0;
         group.version += RESET_VERSION_STEP;

@@ -33,7 +33,7 @@ final class MoveApplier {
     Response apply(Command.MoveCommand command) {
         switch (command) {
             case Command.ReserveMailbox reserve -> {
-                return reserve(reserve);
+                return reserveMailbox(reserve);
             }
             case Command.ApplyChunk chunk -> {
                 return new DataResponse.Copied(applyChunk(chunk.chunk()));
@@ -44,8 +44,8 @@ final class MoveApplier {
                     discardReservation(reservation);
                 }
             }
-            case Command.AbortMove abort -> abort(abort);
-            case Command.Depart depart -> depart(depart);
+            case Command.AbortMove abort -> abortMove(abort);
+            case Command.Depart depart -> applyDeparture(depart);
             case Command.Release release -> {
                 Departure departure = state.departures.remove(release.key());
                 if (departure != null) {
@@ -71,7 +71,7 @@ final class MoveApplier {
         mailbox.moveId++;
     }
 
-    private void abort(Command.AbortMove command) {
+    private void abortMove(Command.AbortMove command) {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
         if (mailbox != null && mailbox.isMoving(command.moveId())) {
             completeFirstMove(mailbox, command.failure());
@@ -80,7 +80,7 @@ final class MoveApplier {
         }
     }
 
-    private void depart(Command.Depart command) {
+    private void applyDeparture(Command.Depart command) {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
         if (mailbox != null && mailbox.isMoving(command.moveId())) {
             state.addDeparture(new Departure(mailbox, command.reservationId()));
@@ -88,7 +88,7 @@ final class MoveApplier {
         }
     }
 
-    private Response reserve(Command.ReserveMailbox command) {
+    private Response reserveMailbox(Command.ReserveMailbox command) {
         Reservation existing = state.reservations.get(command.mailboxId());
         if (state.findMailbox(command.mailboxId()) != null
                 || (existing != null && existing.header().moveId() > command.moveId())) {

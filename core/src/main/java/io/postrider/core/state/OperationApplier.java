@@ -85,7 +85,7 @@ final class OperationApplier {
                 yield OperationResult.COMPLETED;
             }
             case Operation.OpenSubscription open -> openSubscription(mailbox, open);
-            case Operation.Acknowledge acknowledge -> acknowledge(mailbox, acknowledge);
+            case Operation.Acknowledge acknowledge -> acknowledgeOffset(mailbox, acknowledge);
             case Operation.DeleteSubscription delete -> deleteSubscription(mailbox, delete.name());
             case Operation.DeleteDeadLetters _ ->
                 new OperationResult.Counted(mailbox.diagnostics == null ? 0 : mailbox.diagnostics.deleteDeadLetters());
@@ -170,7 +170,7 @@ final class OperationApplier {
         return new OperationResult.Messages(subscription.cursor(), Slice.EMPTY);
     }
 
-    private static OperationResult acknowledge(Mailbox mailbox, Operation.Acknowledge acknowledge) {
+    private static OperationResult acknowledgeOffset(Mailbox mailbox, Operation.Acknowledge acknowledge) {
         Subscription subscription = mailbox.findSubscription(acknowledge.name());
         if (subscription == null) {
             return Failures.describeMissingSubscription(mailbox, acknowledge.name());

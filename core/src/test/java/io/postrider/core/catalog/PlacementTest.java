@@ -69,7 +69,7 @@ class PlacementTest {
     }
 
     @Test
-    void joiningMachineChangesOnlyItsNeighbours() {
+    void joiningMachineChangesOnlyItsNeighbors() {
         joinSites(100);
         Map<Integer, List<Long>> before = new HashMap<>();
         catalog.state

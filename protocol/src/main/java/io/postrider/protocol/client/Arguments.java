@@ -3,8 +3,9 @@ package io.postrider.protocol.client;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
-import java.nio.charset.StandardCharsets;
+import io.postrider.protocol.rpc.Refusals;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,7 @@ public final class Arguments {
     }
 
     public static void checkName(String kind, String name, Limits limits) {
-        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-        checkSize(kind + " name", bytes.length, "maxNameBytes", limits.maxNameBytes());
-        if (name.isEmpty()) {
-            throw new PostriderException(ErrorCode.INVALID_ARGUMENT, kind + " name is empty");
-        }
-        if (!new String(bytes, StandardCharsets.UTF_8).equals(name)) {
-            throw new PostriderException(
-                    ErrorCode.INVALID_ARGUMENT, kind + " name '" + name + "' contains an unpaired surrogate");
-        }
+        throwIfFailed(Refusals.checkName(kind, name, limits));
     }
 
     public static void checkMailboxName(String name, Limits limits) {
@@ -40,7 +33,7 @@ public final class Arguments {
     }
 
     public static void checkMessageSize(String subject, long byteCount, Limits limits) {
-        checkSize(subject, byteCount, "maxMessageBytes", limits.maxMessageBytes());
+        throwIfFailed(Refusals.checkMessageSize(subject, byteCount, limits));
     }
 
     static void checkOperation(Operation operation, Limits limits) {
@@ -65,10 +58,9 @@ public final class Arguments {
         }
     }
 
-    private static void checkSize(String subject, long byteCount, String limitName, long limit) {
-        if (byteCount > limit) {
-            throw new PostriderException(
-                    ErrorCode.LIMIT_EXCEEDED, subject + " has " + byteCount + " bytes; " + limitName + " is " + limit);
+    public static void throwIfFailed(@Nullable Failure failure) {
+        if (failure != null) {
+            throw new PostriderException(failure, false);
         }
     }
 }

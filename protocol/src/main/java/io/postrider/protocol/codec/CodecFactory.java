@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class CodecFactory {
     private static final Map<Class<?>, Codec<Object>> SCALARS = Map.of(
-            boolean.class, combine((writer, value) -> writer.writeBoolean((Boolean) value), ByteReader::readBoolean),
-            int.class, combine((writer, value) -> writer.writeVarInt((Integer) value), ByteReader::readVarInt),
-            long.class, combine((writer, value) -> writer.writeVarLong((Long) value), ByteReader::readVarLong),
-            double.class, combine((writer, value) -> writer.writeDouble((Double) value), ByteReader::readDouble),
-            String.class, combine((writer, value) -> writer.writeString((String) value), ByteReader::readString),
-            byte[].class, combine((writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes),
-            Slice.class, combine((writer, value) -> writer.writeSlice((Slice) value), ByteReader::readSlice));
+            boolean.class,
+                    createCodec((writer, value) -> writer.writeBoolean((Boolean) value), ByteReader::readBoolean),
+            int.class, createCodec((writer, value) -> writer.writeVarInt((Integer) value), ByteReader::readVarInt),
+            long.class, createCodec((writer, value) -> writer.writeVarLong((Long) value), ByteReader::readVarLong),
+            double.class, createCodec((writer, value) -> writer.writeDouble((Double) value), ByteReader::readDouble),
+            String.class, createCodec((writer, value) -> writer.writeString((String) value), ByteReader::readString),
+            byte[].class, createCodec((writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes),
+            Slice.class, createCodec((writer, value) -> writer.writeSlice((Slice) value), ByteReader::readSlice));
 
     private CodecFactory() {}
 
@@ -57,7 +58,7 @@ final class CodecFactory {
         if (!type.isAnnotationPresent(Nullable.class)) {
             return codec;
         }
-        return combine(
+        return createCodec(
                 (writer, value) -> {
                     writer.writeBoolean(value != null);
                     if (value != null) {
@@ -68,7 +69,7 @@ final class CodecFactory {
     }
 
     private static Codec<Object> createListCodec(Codec<Object> elementCodec) {
-        return combine(
+        return createCodec(
                 (writer, value) -> {
                     List<?> list = (List<?>) value;
                     writer.writeVarInt(list.size());
@@ -91,7 +92,7 @@ final class CodecFactory {
 
     private static Codec<Object> createEnumCodec(Class<?> type) {
         Object[] constants = type.getEnumConstants();
-        return combine((writer, value) -> writer.writeByte(((Enum<?>) value).ordinal()), reader -> {
+        return createCodec((writer, value) -> writer.writeByte(((Enum<?>) value).ordinal()), reader -> {
             int ordinal = reader.readByte();
             if (ordinal >= constants.length) {
                 throw new MalformedDataException("unknown " + type.getSimpleName() + " ordinal " + ordinal);
@@ -107,7 +108,7 @@ final class CodecFactory {
                 throw new IllegalArgumentException("duplicate tag for " + member.getName());
             }
         }
-        return combine(
+        return createCodec(
                 (writer, value) -> {
                     int tag = value.getClass().getSimpleName().hashCode();
                     writer.writeInt(tag);
@@ -134,7 +135,8 @@ final class CodecFactory {
         return members;
     }
 
-    private static Codec<Object> combine(BiConsumer<ByteWriter, Object> encoder, Function<ByteReader, Object> decoder) {
+    private static Codec<Object> createCodec(
+            BiConsumer<ByteWriter, Object> encoder, Function<ByteReader, Object> decoder) {
         return new Codec<>() {
             @Override
             public void write(ByteWriter writer, Object value) {

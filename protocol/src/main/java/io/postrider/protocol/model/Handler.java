@@ -12,6 +12,21 @@ public enum Handler {
     REPLACE,
     DETACH;
 
+    public static final int ALL_MASK = (1 << values().length) - 1;
+
+    /** Returns the name of the function in a group definition. */
+    public String getFunctionName() {
+        return switch (this) {
+            case ATTACH -> "onAttach";
+            case MESSAGE -> "onMessage";
+            case TIMER -> "onTimer";
+            case ARRIVAL -> "onArrival";
+            case FAILOVER -> "onFailover";
+            case REPLACE -> "migrateBriefcase";
+            case DETACH -> "onDetach";
+        };
+    }
+
     /** Returns whether a run consumes an event of the mailbox, as opposed to running between two events. */
     public boolean consumesEvent() {
         return this != ATTACH && this != REPLACE && this != DETACH;

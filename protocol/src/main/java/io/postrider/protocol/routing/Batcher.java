@@ -3,6 +3,7 @@ package io.postrider.protocol.routing;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ abstract class Batcher<K, T> {
         Lane lane = lanes.computeIfAbsent(key, Lane::new);
         Entry entry = new Entry(item);
         lane.queue.add(entry);
-        lane.scheduleFlush();
+        lane.flush.request();
         return entry;
     }
 
@@ -97,21 +98,13 @@ abstract class Batcher<K, T> {
         private final ArrayDeque<Entry> queue = new ArrayDeque<>();
         private final List<Batch> batches = new ArrayList<>();
         private int itemsInFlight;
-        private boolean flushScheduled;
+        private final CoalescedTask flush = new CoalescedTask(loop::execute, this::flushQueue);
 
         Lane(K key) {
             this.key = key;
         }
 
-        void scheduleFlush() {
-            if (!flushScheduled) {
-                flushScheduled = true;
-                loop.execute(this::flushQueue);
-            }
-        }
-
         private void flushQueue() {
-            flushScheduled = false;
             while (batches.size() < MAX_REQUESTS_IN_FLIGHT && itemsInFlight < MAX_ITEMS_IN_FLIGHT) {
                 List<Entry> entries = pollEntries();
                 if (entries.isEmpty()) {
@@ -177,7 +170,7 @@ abstract class Batcher<K, T> {
             call.cancel();
             lane.batches.remove(this);
             lane.itemsInFlight -= entries.size();
-            lane.scheduleFlush();
+            lane.flush.request();
         }
     }
 }

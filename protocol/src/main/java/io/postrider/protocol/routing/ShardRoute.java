@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
 import java.util.LinkedHashSet;
@@ -32,9 +33,9 @@ final class ShardRoute implements LeaderTracker.Listener {
     private final IntConsumer outageListener;
     private final LinkedHashSet<Call> calls = new LinkedHashSet<>();
     private final LinkedHashSet<Call> unsentCalls = new LinkedHashSet<>();
+    private final CoalescedTask check;
+    private final CoalescedTask delayedTransmission;
     private @Nullable Peer leaderPeer;
-    private boolean checkScheduled;
-    private boolean transmitScheduled;
 
     ShardRoute(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, IntConsumer outageListener) {
         this.shardId = shardId;
@@ -42,6 +43,8 @@ final class ShardRoute implements LeaderTracker.Listener {
         this.caller = caller;
         this.outageListener = outageListener;
         tracker = new LeaderTracker(shardId, loop, caller, topology, this);
+        check = CoalescedTask.createDelayed(loop, CHECK_INTERVAL_MS, this::checkCalls);
+        delayedTransmission = CoalescedTask.createDelayed(loop, 2, this::transmitUnsentCalls);
     }
 
     LeaderTracker getTracker() {
@@ -53,7 +56,7 @@ final class ShardRoute implements LeaderTracker.Listener {
         calls.add(call);
         unsentCalls.add(call);
         transmitUnsentCalls();
-        scheduleCheck();
+        check.request();
         return call;
     }
 
@@ -111,28 +114,16 @@ final class ShardRoute implements LeaderTracker.Listener {
         while (!unsentCalls.isEmpty() && leaderPeer.isWritable()) {
             unsentCalls.removeFirst().transmitTo(leaderPeer);
         }
-        if (!unsentCalls.isEmpty() && !transmitScheduled) {
-            transmitScheduled = true;
-            loop.schedule(2, TimeUnit.MILLISECONDS, () -> {
-                transmitScheduled = false;
-                transmitUnsentCalls();
-            });
-        }
-    }
-
-    private void scheduleCheck() {
-        if (!checkScheduled) {
-            checkScheduled = true;
-            loop.schedule(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, this::checkCalls);
+        if (!unsentCalls.isEmpty()) {
+            delayedTransmission.request();
         }
     }
 
     private void checkCalls() {
-        checkScheduled = false;
         if (calls.isEmpty()) {
             return;
         }
-        scheduleCheck();
+        check.request();
         long nowNs = loop.getNanoTime();
         if (tracker.getConfirmedLeader(LeaderTracker.SILENCE_TIMEOUT_MS) != null) {
             for (Call call : calls) {

@@ -1,7 +1,9 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,34 @@ public final class Refusals {
                 request.getClass().getSimpleName() + " requires the "
                         + requiredRole.name().toLowerCase(Locale.ROOT) + " role, but the connection has the "
                         + role.name().toLowerCase(Locale.ROOT) + " role");
+    }
+
+    /** Returns null for a valid name of a mailbox, group, sender or other {@code kind}. */
+    public static @Nullable Failure checkName(String kind, String name, Limits limits) {
+        if (name.isEmpty()) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, kind + " name is empty");
+        }
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        Failure failure = checkSize(kind + " name", bytes.length, "maxNameBytes", limits.maxNameBytes());
+        // UTF-8 encodes an unpaired surrogate as '?', which would make this the name of something else.
+        if (failure == null && !new String(bytes, StandardCharsets.UTF_8).equals(name)) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT, kind + " name '" + name + "' contains an unpaired surrogate");
+        }
+        return failure;
+    }
+
+    /** Returns null if {@code byteCount} is within {@code maxMessageBytes}. */
+    public static @Nullable Failure checkMessageSize(String subject, long byteCount, Limits limits) {
+        return checkSize(subject, byteCount, "maxMessageBytes", limits.maxMessageBytes());
+    }
+
+    private static @Nullable Failure checkSize(String subject, long byteCount, String limitName, long limit) {
+        return byteCount <= limit
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        subject + " has " + byteCount + " bytes; " + limitName + " is " + limit);
     }
 
     public static Failure createWrongShardFailure(Request request, int shardId) {

@@ -67,27 +67,27 @@ final class ReplicaHandle implements Replica {
 
     @Override
     public boolean isDiskFull() {
-        return context.store().isDiskFull() || askProposer(Proposer::isQuorumDiskFull);
+        return context.store().isDiskFull() || testProposer(Proposer::isQuorumDiskFull);
     }
 
     @Override
     public boolean addLearner(NodeInfo node) {
-        return askProposer(proposer -> proposer.addLearner(node));
+        return testProposer(proposer -> proposer.addLearner(node));
     }
 
     @Override
     public boolean promoteLearner(long nodeId) {
-        return askProposer(proposer -> proposer.promoteLearner(nodeId));
+        return testProposer(proposer -> proposer.promoteLearner(nodeId));
     }
 
     @Override
     public boolean removeMember(long nodeId) {
-        return askProposer(proposer -> proposer.removeMember(nodeId));
+        return testProposer(proposer -> proposer.removeMember(nodeId));
     }
 
     @Override
     public boolean transferLeadership(long nodeId) {
-        return askProposer(proposer -> proposer.transferLeadership(nodeId));
+        return testProposer(proposer -> proposer.transferLeadership(nodeId));
     }
 
     @Override
@@ -104,7 +104,7 @@ final class ReplicaHandle implements Replica {
         return replica == null ? null : replica.findProposer();
     }
 
-    private boolean askProposer(Predicate<Proposer> operation) {
+    private boolean testProposer(Predicate<Proposer> operation) {
         Proposer proposer = findProposer();
         return proposer != null && operation.test(proposer);
     }

@@ -6,6 +6,7 @@ import com.oracle.truffle.js.runtime.JSRealm;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
+import io.postrider.script.resource.TextResources;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -17,7 +18,9 @@ import java.util.Set;
  * occupy the compiler at start-up and make the shared code of the built-ins that it calls megamorphic.
  */
 final class GlobalFreezer {
-    private static final Source INTRINSICS_SOURCE = ScriptResources.loadSource("intrinsics.js");
+    private static final Source INTRINSICS_SOURCE = Source.newBuilder(
+                    "js", TextResources.readText("/io/postrider/script/js/intrinsics.js"), "intrinsics.js")
+            .build();
 
     private GlobalFreezer() {}
 

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * {@code handlerMask} and the attach options.
  */
 final class GroupValues {
-    private static final int ALL_HANDLERS = (1 << Handler.values().length) - 1;
 
     private final JSRealm realm;
     private final JsEncoder encoder;
@@ -117,7 +116,7 @@ final class GroupValues {
     }
 
     private GroupCode readCode(Options group) {
-        int handlerMask = group.find("handlerMask") instanceof Number mask ? mask.intValue() : ALL_HANDLERS;
+        int handlerMask = group.find("handlerMask") instanceof Number mask ? mask.intValue() : Handler.ALL_MASK;
         Object jar = group.find("jar");
         if (jar != null) {
             if (!JsValues.isUint8Array(realm, jar)) {

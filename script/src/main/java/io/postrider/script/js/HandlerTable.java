@@ -19,16 +19,7 @@ final class HandlerTable {
         this.definition = definition;
         createBriefcase = findFunction("createBriefcase");
         for (Handler handler : Handler.values()) {
-            functions[handler.ordinal()] = findFunction(
-                    switch (handler) {
-                        case ATTACH -> "onAttach";
-                        case MESSAGE -> "onMessage";
-                        case TIMER -> "onTimer";
-                        case ARRIVAL -> "onArrival";
-                        case FAILOVER -> "onFailover";
-                        case REPLACE -> "migrateBriefcase";
-                        case DETACH -> "onDetach";
-                    });
+            functions[handler.ordinal()] = findFunction(handler.getFunctionName());
         }
     }
 

@@ -92,7 +92,7 @@ final class Sandbox implements LanguageRuntime.WithControllers {
         try {
             JSObject controller = controllersBySource.get(
                             call.source(),
-                            () -> instantiate(
+                            () -> instantiateDefinition(
                                     new DefinitionSource(DefinitionKind.CONTROLLER, call.source(), sourceMap),
                                     sourceMap))
                     .definition;
@@ -147,14 +147,14 @@ final class Sandbox implements LanguageRuntime.WithControllers {
                                     DefinitionKind.GROUP,
                                     new String(definition.code().content(), StandardCharsets.UTF_8),
                                     sourceMap));
-            return instantiate(source, sourceMap);
+            return instantiateDefinition(source, sourceMap);
         });
         Object params = freezer.freezeValue("params", decoder.decode(LiveGroup.getParams(definition)));
         return new Binding(
                 instance.source, instance.source.getDispatcher(realm.getContext()), instance.handlers, params);
     }
 
-    private Instance instantiate(DefinitionSource source, SourceMap sourceMap) {
+    private Instance instantiateDefinition(DefinitionSource source, SourceMap sourceMap) {
         runContext.getMonitor().beginJavaScriptRun();
         JSObject definition = source.evaluate(realm, sourceMap);
         freezer.freezeValue(sourceMap.subject() + ": definition", definition);

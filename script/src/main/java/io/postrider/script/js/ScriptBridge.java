@@ -72,8 +72,8 @@ public final class ScriptBridge {
     /** Checks a group definition, which is an object or its source text, and returns its code. */
     public GroupCode defineGroup(String name, Value definition) {
         return callEntered(() -> {
-            Definition group =
-                    define(DefinitionKind.GROUP, SourceMap.ofGroup(name, "").subject(), definition);
+            Definition group = evaluateDefinition(
+                    DefinitionKind.GROUP, SourceMap.ofGroup(name, "").subject(), definition);
             return new GroupCode(
                     GroupCode.Language.JAVASCRIPT,
                     group.text.getBytes(StandardCharsets.UTF_8),
@@ -85,7 +85,7 @@ public final class ScriptBridge {
 
     /** Checks a controller definition, which is an object or its source text, and returns its source text. */
     public String defineController(Value definition) {
-        return callEntered(() -> define(DefinitionKind.CONTROLLER, "controller", definition).text);
+        return callEntered(() -> evaluateDefinition(DefinitionKind.CONTROLLER, "controller", definition).text);
     }
 
     /** Returns what {@code defineGroup} returns to a script. */
@@ -100,7 +100,7 @@ public final class ScriptBridge {
                 new Options("options", options == null ? Undefined.instance : unwrapValue(options))));
     }
 
-    private Definition define(DefinitionKind kind, String subject, Value definition) {
+    private Definition evaluateDefinition(DefinitionKind kind, String subject, Value definition) {
         String text;
         String origin = "";
         if (definition.isString()) {

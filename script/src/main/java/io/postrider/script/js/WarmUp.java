@@ -13,6 +13,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.ObjectShape;
 import io.postrider.protocol.value.ValueWriter;
+import io.postrider.script.resource.TextResources;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,8 @@ public final class WarmUp {
     }
 
     private void submitFirstBatch() {
-        byte[] source = ScriptResources.readText("warm-up.js").getBytes(StandardCharsets.UTF_8);
+        byte[] source =
+                TextResources.readText("/io/postrider/script/js/warm-up.js").getBytes(StandardCharsets.UTF_8);
         GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, source, "", 0);
         GroupDefinition definition =
                 new GroupDefinition("warm-up", "warm-up", code, null, GroupSpec.ErrorPolicy.SUSPEND, TIMEOUT_MS);

@@ -42,7 +42,8 @@ public final class JavaRuntime implements LanguageRuntime {
 
     @Override
     public LiveGroup createGroup(String mailbox, GroupDefinition definition) {
-        return new JavaGroup(context, instances.computeIfAbsent(definition, this::instantiate), mailbox, definition);
+        return new JavaGroup(
+                context, instances.computeIfAbsent(definition, this::instantiateGroup), mailbox, definition);
     }
 
     @Override
@@ -60,7 +61,7 @@ public final class JavaRuntime implements LanguageRuntime {
     }
 
     @SuppressWarnings("unchecked")
-    private HandlerGroup<Object> instantiate(GroupDefinition definition) {
+    private HandlerGroup<Object> instantiateGroup(GroupDefinition definition) {
         HandlerClassLoader loader =
                 loadersByCodeHash.get(definition.codeHash(), () -> new HandlerClassLoader(definition.code()));
         String className = definition.code().className();

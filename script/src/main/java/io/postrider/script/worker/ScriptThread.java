@@ -99,13 +99,13 @@ public final class ScriptThread extends Thread {
             longRun.setPaused(!executor.isPreemptive() && !services.watchdog().admitAllocation(longRun));
             RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
             if (ignoredStop != null && services.watchdog().canAbandonThread()) {
-                abandon(runId, ignoredStop);
+                abandonRun(runId, ignoredStop);
             }
         }
     }
 
     /** Gives up on a run that is inside code without safepoints, such as BigInt arithmetic or blocking I/O. */
-    private void abandon(long runId, RunStoppedError stop) {
+    private void abandonRun(long runId, RunStoppedError stop) {
         Job job;
         // A stopped run takes this lock when it ends, so it sees the flag before it can touch the job again.
         synchronized (monitor) {

@@ -1,10 +1,10 @@
 package io.postrider.server.http;
 
 import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.client.Arguments;
 import io.postrider.protocol.client.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
@@ -13,7 +13,6 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The client through which HTTP requests reach the cluster. */
 final class Gateway extends ClusterClient {
@@ -37,7 +36,7 @@ final class Gateway extends ClusterClient {
 
     String getName(Parameters parameters, String parameterName) {
         String name = parameters.getText(parameterName);
-        throwIfFailed(validator.validateName(parameterName, name));
+        Arguments.throwIfFailed(validator.validateName(parameterName, name));
         return name;
     }
 
@@ -62,11 +61,5 @@ final class Gateway extends ClusterClient {
                 onSuccess.onResult(answeringId, result);
             }
         }));
-    }
-
-    static void throwIfFailed(@Nullable Failure failure) {
-        if (failure != null) {
-            throw new PostriderException(failure, false);
-        }
     }
 }

@@ -7,16 +7,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.script.resource.TextResources;
 import io.postrider.server.http.Authenticator.Access;
 import io.postrider.transport.ClusterFile;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -111,12 +109,9 @@ final class Routes {
     }
 
     private void addResource(String path, String name, String contentType) {
-        try (InputStream input = Objects.requireNonNull(Routes.class.getResourceAsStream("/web/" + name))) {
-            Reply reply = new Reply(200, contentType + "; charset=utf-8", input.readAllBytes());
-            addRoute("GET", path, Access.PUBLIC, _ -> () -> reply);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        byte[] content = TextResources.readText("/web/" + name).getBytes(StandardCharsets.UTF_8);
+        Reply reply = new Reply(200, contentType + "; charset=utf-8", content);
+        addRoute("GET", path, Access.PUBLIC, _ -> () -> reply);
     }
 
     private static Reply createHealthReply(boolean serving) {

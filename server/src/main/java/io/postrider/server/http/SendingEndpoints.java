@@ -2,6 +2,7 @@ package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.client.Arguments;
 import io.postrider.protocol.client.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.ShardIds;
@@ -108,7 +109,8 @@ final class SendingEndpoints {
             try {
                 byte[] body = JsonValues.fromJson(element);
                 if (body.length > validator.limits().maxMessageBytes()) {
-                    Gateway.throwIfFailed(validator.validateMessageSize("bodies[" + bodies.size() + "]", body.length));
+                    Arguments.throwIfFailed(
+                            validator.validateMessageSize("bodies[" + bodies.size() + "]", body.length));
                 }
                 Values.validate(Slice.of(body), validator.limits().maxNestingDepth());
                 bodies.add(body);

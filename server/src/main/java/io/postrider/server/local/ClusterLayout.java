@@ -40,7 +40,7 @@ record ClusterLayout(int nodesPerMachine, int siteCount, List<Integer> ports) {
                         Objects.requireNonNullElse(options.nodesPerMachine, 1),
                         Objects.requireNonNullElse(options.siteCount, 3),
                         List.of());
-        ClusterLayout layout = previous.extend(options);
+        ClusterLayout layout = previous.extendLayout(options);
         Path nodeFile = ClusterFile.getRoleFile(directory, Role.NODE);
         if (exists) {
             ClusterFile file = ClusterFile.read(nodeFile);
@@ -84,7 +84,7 @@ record ClusterLayout(int nodesPerMachine, int siteCount, List<Integer> ports) {
         return List.copyOf(nodes);
     }
 
-    private ClusterLayout extend(LocalClusterOptions options) throws IOException {
+    private ClusterLayout extendLayout(LocalClusterOptions options) throws IOException {
         requireUnchanged("--nodes-per-machine", nodesPerMachine, options.nodesPerMachine);
         requireUnchanged("--sites", siteCount, options.siteCount);
         int minimum = Math.max(MIN_MACHINE_COUNT, ports.size() / nodesPerMachine);

@@ -69,6 +69,9 @@ class HttpApiTest {
         cluster.client.createMailbox("http/invalid").join();
         String channel = openChannel("http/invalid").readField("/channel").asText();
         assertError(openChannel("http/missing"), 404, "MAILBOX_NOT_FOUND");
+        assertError(openChannel("http/\\ud800"), 400, "unpaired surrogate");
+        assertThat(sendBodies(0, channel, 1, "[".repeat(990) + "]".repeat(990)).text())
+                .contains("nesting depth");
         assertError(callAsDevice("POST /v1/messages", "{\"channel\": "), 400, "invalid JSON");
         assertError(callAsDevice("POST /v1/channels", "{\"sender\": \"a\"}"), 400, "mailbox is required");
         assertError(sendBodies(0, channel.substring(1), 1, "1"), 400, "channel is not a handle");

@@ -2,6 +2,7 @@ package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.client.PostriderClient;
+import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
 import io.postrider.transport.ClusterFile;
@@ -13,7 +14,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
@@ -62,14 +62,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         http.shutdownNow();
         client.abort();
         local.close();
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.toList().reversed()) {
-                Files.delete(path);
-            }
-        }
+        Directories.deleteTree(directory);
     }
 }

@@ -21,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** What the engines of all nodes share: the user code, and the record of every run. */
 public final class HandlerRuntime {
     /** The mask of a group that defines every handler. */
-    public static final int ALL_HANDLERS = (1 << Handler.values().length) - 1;
-
     final Scheduler scheduler;
+
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
     boolean vetoed;
@@ -38,7 +37,7 @@ public final class HandlerRuntime {
 
     /** Returns a group that defines every handler. Its source text only distinguishes versions. */
     public static GroupSpec defineGroup(String name, String source) {
-        return defineGroup(name, source, ALL_HANDLERS, null);
+        return defineGroup(name, source, Handler.ALL_MASK, null);
     }
 
     public static GroupSpec defineGroup(

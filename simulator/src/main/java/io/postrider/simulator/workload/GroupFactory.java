@@ -44,7 +44,7 @@ final class GroupFactory implements HistoryListener {
         int handlerMask = switch (name) {
             case "messages" -> Handler.MESSAGE.getMask();
             case "timers" -> Handler.ATTACH.getMask() | Handler.TIMER.getMask() | Handler.ARRIVAL.getMask();
-            default -> HandlerRuntime.ALL_HANDLERS;
+            default -> Handler.ALL_MASK;
         };
         origins.add(new Origin(run, isCreation, history.getNowMs(), new ArrayList<>()));
         GroupSpec.ErrorPolicy onError = cluster.getScheduler().drawElement(List.of(GroupSpec.ErrorPolicy.values()));

@@ -26,7 +26,7 @@ public final class RandomWorkload {
     private final List<Operator> operators;
     private final List<Subscriber> subscribers = new ArrayList<>();
 
-    /** The calls that remove obstacles at the end are independent of the calls that those obstacles delay. */
+    /** The calls that unblock mailboxes at the end are independent of the calls that wait for those mailboxes. */
     private final CallTracker cleanupCalls;
 
     private final Operator cleanupOperator;
@@ -129,7 +129,7 @@ public final class RandomWorkload {
     private void waitUntilFinished() {
         checked.waitUntilFinished(() -> {
             if (cleanupCalls.findPendingCall() == null) {
-                List.copyOf(checked.history().mailboxes.values()).forEach(this::removeObstacles);
+                List.copyOf(checked.history().mailboxes.values()).forEach(this::unblockMailbox);
             }
             String pendingCall = calls.findPendingCall();
             return pendingCall != null ? pendingCall : cleanupCalls.findPendingCall();
@@ -138,7 +138,7 @@ public final class RandomWorkload {
     }
 
     /** Does what only an operator can do to let work continue. */
-    private void removeObstacles(MailboxHistory mailbox) {
+    private void unblockMailbox(MailboxHistory mailbox) {
         if (mailbox.phase != MailboxHistory.Phase.SERVED) {
             return;
         }

@@ -91,9 +91,9 @@ class CatalogOutageTest {
         fixture.waitUntilSettled();
         fixture.assertThreeReplicasPerShard();
         fixture.assertMessagesRetained();
-        ClusterClient outsider = fixture.cluster.addClient(Role.OPERATOR).operations();
+        ClusterClient newClient = fixture.cluster.addClient(Role.OPERATOR).operations();
         assertThat(fixture.cluster
-                        .await(outsider.describeMailbox(mailbox))
+                        .await(newClient.describeMailbox(mailbox))
                         .orElseThrow()
                         .description()
                         .node())

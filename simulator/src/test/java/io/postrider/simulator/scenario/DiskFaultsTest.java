@@ -27,7 +27,7 @@ class DiskFaultsTest {
     private final SimulatedCluster cluster = scenario.cluster;
     private final SimulatedMachine leader = scenario.getMachine(0);
     private final SimulatedMachine follower = scenario.getMachine(1);
-    private final SimulatedMachine laggard = scenario.getMachine(2);
+    private final SimulatedMachine laggingMachine = scenario.getMachine(2);
     private final MailboxHistory mailbox = scenario.createMailbox(MAILBOX, leader, "check");
     private final SendStream stream = scenario.openStream(MAILBOX);
 
@@ -41,7 +41,7 @@ class DiskFaultsTest {
     @ValueSource(booleans = {true, false})
     void replicaThatLostItsDataWaitsForTheAbsentLeader(boolean isDiskEmpty) {
         Runnable dataLoss = isDiskEmpty ? follower::installEmptyDisk : follower.captureDiskImage();
-        cluster.getNetwork().isolateHost(laggard.getHost());
+        cluster.getNetwork().isolateHost(laggingMachine.getHost());
         scenario.sendMessages(stream, 5);
         leader.pause();
         dataLoss.run();

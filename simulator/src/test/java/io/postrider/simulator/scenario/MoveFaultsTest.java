@@ -193,8 +193,8 @@ class MoveFaultsTest {
 
     @Test
     void hangingHandlerDelaysNeitherItsMoveNorOtherMailboxes() {
-        scenario.createMailbox("neighbour", source, "check");
-        SendStream neighbour = scenario.openStream("neighbour");
+        scenario.createMailbox("other", source, "check");
+        SendStream other = scenario.openStream("other");
         GroupCode code = HandlerRuntime.defineGroup("stuck", "endless loop").code();
         cluster.await(scenario.operator.attachGroup(
                 Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 3_600_000)));
@@ -213,8 +213,8 @@ class MoveFaultsTest {
         CompletableFuture<?> move = scenario.startMove(MAILBOX, destination);
 
         scenario.scheduler.runFor(100);
-        scenario.sendMessages(neighbour, 1);
-        scenario.waitUntilHandled("neighbour");
+        scenario.sendMessages(other, 1);
+        scenario.waitUntilHandled("other");
         assertThat(cluster.await(scenario.operator.describeMailbox(MAILBOX))
                         .orElseThrow()
                         .description()

@@ -1,6 +1,6 @@
 package io.postrider.bench.kafka;
 
-import io.postrider.bench.cluster.Directories;
+import io.postrider.server.local.Directories;
 import io.postrider.bench.cluster.Processes;
 import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.Progress;

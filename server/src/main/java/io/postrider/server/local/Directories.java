@@ -1,4 +1,4 @@
-package io.postrider.bench.cluster;
+package io.postrider.server.local;
 
 import java.io.File;
 import java.io.IOException;
