@@ -54,7 +54,7 @@ public final class JsonValues {
 
     /** Throws {@link IllegalArgumentException} if the content of a type key is invalid. */
     public static byte[] fromJson(JsonNode json) {
-        return Values.encode(convertNode(json));
+        return Values.encode(convertNode(json, 1));
     }
 
     /** Throws {@link MalformedDataException} for an invalid value. The result's {@code toString} is JSON text. */
@@ -62,20 +62,24 @@ public final class JsonValues {
         return convertValue(Values.decode(value));
     }
 
-    private static @Nullable Object convertNode(JsonNode node) {
+    private static @Nullable Object convertNode(JsonNode node, int depth) {
+        // The parser allows more levels than the stack has room for here.
+        if (depth > Values.MAX_DEPTH + 1) {
+            throw new IllegalArgumentException("the nesting depth of the value exceeds " + Values.MAX_DEPTH);
+        }
         return switch (node.getNodeType()) {
             case NULL -> null;
             case BOOLEAN -> node.booleanValue();
             case NUMBER -> node.numberValue();
             case STRING -> node.textValue();
-            case ARRAY -> node.valueStream().map(JsonValues::convertNode).toList();
+            case ARRAY -> convertArray(node, depth);
             case OBJECT -> {
                 if (!hasTypeKey(node)) {
-                    yield convertProperties(node);
+                    yield convertProperties(node, depth);
                 }
                 String key = node.fieldNames().next();
                 try {
-                    yield convertTypedNode(key, node.get(key));
+                    yield convertTypedNode(key, node.get(key), depth);
                 } catch (IllegalArgumentException | DateTimeException | ArithmeticException exception) {
                     throw new IllegalArgumentException("invalid " + key + ": " + exception.getMessage(), exception);
                 }
@@ -84,7 +88,7 @@ public final class JsonValues {
         };
     }
 
-    private static Object convertTypedNode(String key, JsonNode content) {
+    private static Object convertTypedNode(String key, JsonNode content, int depth) {
         boolean hasExpectedType = switch (key) {
             case "$object" -> content.isObject();
             case "$set" -> content.isArray();
@@ -101,21 +105,26 @@ public final class JsonValues {
             case "$bytes" -> Base64.getDecoder().decode(content.textValue());
             case "$date" ->
                 Instant.ofEpochMilli(Instant.parse(content.textValue()).toEpochMilli());
-            case "$set" ->
-                new LinkedHashSet<>(
-                        content.valueStream().map(JsonValues::convertNode).toList());
+            case "$set" -> new LinkedHashSet<>(convertArray(content, depth));
             case "$map" -> {
                 Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
-                content.forEach(pair -> entries.put(convertNode(pair.get(0)), convertNode(pair.get(1))));
+                content.forEach(
+                        pair -> entries.put(convertNode(pair.get(0), depth + 1), convertNode(pair.get(1), depth + 1)));
                 yield new ValueMap(entries);
             }
-            default -> convertProperties(content);
+            default -> convertProperties(content, depth);
         };
     }
 
-    private static Object convertProperties(JsonNode node) {
+    private static List<@Nullable Object> convertArray(JsonNode array, int depth) {
+        return array.valueStream()
+                .<@Nullable Object>map(element -> convertNode(element, depth + 1))
+                .toList();
+    }
+
+    private static Object convertProperties(JsonNode node, int depth) {
         Map<String, @Nullable Object> object = new LinkedHashMap<>();
-        node.forEachEntry((key, value) -> object.put(key, convertNode(value)));
+        node.forEachEntry((key, value) -> object.put(key, convertNode(value, depth + 1)));
         return object;
     }
 
