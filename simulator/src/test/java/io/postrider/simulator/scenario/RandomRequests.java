@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -11,7 +12,6 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
-import io.postrider.simulator.engine.HandlerRuntime;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
@@ -171,7 +171,7 @@ final class RandomRequests {
         }
         return switch (name) {
             case "mailboxId" -> mailboxId;
-            case "handlerMask" -> HandlerRuntime.ALL_HANDLERS;
+            case "handlerMask" -> Handler.ALL_MASK;
             case "firstSequence" -> random.nextInt(3);
             case "nodeIds", "id" -> pickElement(nodeIds);
             case "shardId", "destinationShardId", "acceptableShardIds" -> pickDataShard();
