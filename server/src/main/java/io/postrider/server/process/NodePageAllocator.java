@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class NodePageAllocator implements PageAllocator {
     static final int PAGE_BYTES = 256 << 10;
 
+    private static final int RETRY_DELAY_MS = 200;
     private static final Logger LOGGER = LoggerFactory.getLogger(NodePageAllocator.class);
 
     private final Path directory;
@@ -55,11 +56,27 @@ public final class NodePageAllocator implements PageAllocator {
     public synchronized ByteBuffer allocatePage(int byteCount) {
         int pageBytes = byteCount <= PAGE_BYTES ? PAGE_BYTES : Integer.highestOneBit(byteCount - 1) << 1;
         SizeClass sizeClass = getSizeClass(pageBytes);
-        ByteBuffer page = usedMemoryBytes + pageBytes > budgetBytes ? allocateFilePage(sizeClass, pageBytes) : null;
-        if (page == null) {
-            page = allocateMemoryPage(sizeClass, pageBytes);
+        while (true) {
+            ByteBuffer page = usedMemoryBytes + pageBytes > budgetBytes ? allocateFilePage(sizeClass, pageBytes) : null;
+            if (page == null && usedMemoryBytes <= 2 * budgetBytes) {
+                page = allocateMemoryPage(sizeClass, pageBytes);
+            }
+            if (page != null) {
+                return page.clear().order(ByteOrder.LITTLE_ENDIAN);
+            }
+            waitForSpace();
         }
-        return page.clear().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** A committed entry cannot be refused. A blocked loop is like a paused node, and resumes when space returns. */
+    @SuppressWarnings("WaitNotInLoop") // The loop is in the caller.
+    private void waitForSpace() {
+        try {
+            wait(RETRY_DELAY_MS);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while waiting for space in " + directory, exception);
+        }
     }
 
     @Override
@@ -108,7 +125,7 @@ public final class NodePageAllocator implements PageAllocator {
         return ByteBuffer.allocateDirect(pageBytes);
     }
 
-    /** Returns null if the disk is full. Committed messages then exceed the budget, while the log refuses new ones. */
+    /** Returns null if the disk is full. Committed messages then use up to twice the budget, while the log refuses new ones. */
     private @Nullable ByteBuffer allocateFilePage(SizeClass sizeClass, int pageBytes) {
         LinkedHashSet<ScratchFile> files = sizeClass.filesWithFreePages();
         try {

@@ -28,6 +28,7 @@ class LimitsTest extends ClientFixture {
                 if (body.briefcaseBytes) ctx.briefcase = new Uint8Array(body.briefcaseBytes);
                 if (body.messageBytes) ctx.send(ctx.mailbox, new Uint8Array(body.messageBytes));
                 if (body.depth) ctx.briefcase = Array.from({ length: body.depth }).reduce((inner) => [inner], 0);
+                for (const endMs = Date.now() + body.busyMs; Date.now() < endMs; );
                 if (body.timerName) ctx.setTimer(body.timerName, 1e9);
               },
               onTimer() {},
@@ -91,6 +92,17 @@ class LimitsTest extends ClientFixture {
         sendMessages(mailbox, Map.of("briefcaseBytes", length + 1));
         assertThat(findHandlerError()).contains("maxBriefcaseBytes is " + MAX_BRIEFCASE_BYTES);
         assertThat((byte[]) awaitBriefcase(mailbox, "sizer")).hasSize(length);
+    }
+
+    @Test
+    void limitsHandlerRuns() {
+        createMailbox(mailbox, new GroupSpec(SIZER.name(), SIZER.code(), null, null, 200));
+        sendMessages(mailbox, Map.of("busyMs", 150));
+        assertThat(findHandlerError()).isNull();
+
+        // A run is charged its CPU time, which a busy machine can keep far below the elapsed time.
+        sendMessages(mailbox, Map.of("busyMs", Double.POSITIVE_INFINITY));
+        assertThat(findHandlerError()).contains("timeoutMs is 200");
     }
 
     @Test

@@ -61,8 +61,16 @@ class NodePageAllocatorTest {
     }
 
     @Test
-    void usesMemoryWhenTheDiskFails() {
+    void usesMemoryAndThenWaitsWhenTheDiskFails() throws Exception {
         NodePageAllocator allocator = new NodePageAllocator(directory.resolve("missing"), 0);
         assertThat(allocator.allocatePage(1).capacity()).isEqualTo(allocator.getUsedMemoryBytes());
+
+        Thread blocked = Thread.ofPlatform().daemon().start(() -> allocator.allocatePage(1));
+        while (blocked.isAlive() && blocked.getState() != Thread.State.TIMED_WAITING) {
+            Thread.sleep(1);
+        }
+        Files.createDirectory(directory.resolve("missing"));
+        blocked.join();
+        assertThat(allocator.getUsedFileBytes()).isEqualTo(NodePageAllocator.PAGE_BYTES);
     }
 }

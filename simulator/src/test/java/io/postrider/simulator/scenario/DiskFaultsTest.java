@@ -104,6 +104,8 @@ class DiskFaultsTest {
                         .forEach(disk -> disk.limitFreeBytes(ReplicationSettings.TINY.reserveBytes() / 2)));
         scenario.startTraffic(stream, 5000);
         cluster.waitUntil("a send is refused", () -> scenario.countRefusals(DataResponse.Reason.DISK_FULL) > 0);
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons())
+                .anyMatch(reason -> reason.contains("refuses sends"));
         assertThat(stream.getFailure()).isNull();
     }
 
