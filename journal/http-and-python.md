@@ -22,4 +22,28 @@ Two guesses were wrong. Large sends are not limited by round trips: a request ta
 `json.dumps` another 3.6 ms. And a profile of receiving showed nearly half the time waiting on the socket, so prefetching
 should have doubled the rate, but it gained 13-42%.
 
+## Large sends, second attempt
+
+In a profile of the node, the scan that estimates the size of the parse tree took 12% of all samples, and the loop that
+encodes a string 13%. The scan now skips 8 bytes at a time, and long strings use the JDK's vectorized conversions. The
+Python sender now writes its next request before it wakes the producer, which holds the interpreter lock while it encodes.
+Three alternating runs each, on 8 cores that other work kept saturated (load average 58 to 83):
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| Both loops on the node | CPU time of the request threads per MB | 4.05-4.91 ms | 2.44-2.77 ms |
+| | Median time of a 1 MB request | 22-29 ms | 19-26 ms |
+| Wake the producer after the write | Send 1 MB of text | 47-63/s | 53-62/s |
+| | Send 1 MB of bytes | 35-47/s | 46-49/s |
+
+Only the CPU time is outside the noise. One request is in flight at a time, so each waits for its replication: at a lower
+load, 6 ms of a 12 ms request.
+
 Not tried: converting between JSON and values on the node without a tree, and two requests in flight per channel.
+
+## The dashboard at scale
+
+In headless Chromium on busy cores, one load each, with 200,000 mailboxes on three nodes: the overview appeared after 0.3 s
+(0.6 s for the node's first request), a search after 0.5 s and a mailbox after 0.4 s. A mock status with 400 sites and 2,000
+nodes appeared after 0.6 s, or 1.8 s at twice the machine load, and a refresh took about 0.1 s of CPU time. The layout was
+the problem: a site that is down has no traffic, so it was the last of 400 rows. Such sites now come first.

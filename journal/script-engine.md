@@ -62,7 +62,8 @@ Replacing a group's code 6,000 times, the heap after each 1,000 was 46, 47, 53, 
 Globals, definitions and params are frozen, and `eval`, promises and weak references are removed. `Object.freeze` does
 not cover `Map`, `Set` and `Date`, whose mutators are wrapped to refuse a non-extensible receiver, or `Uint8Array`, which
 gets a read-only buffer. The first design gave constants a prototype whose mutators throw, which
-`Map.prototype.set.call(constant, ...)` bypassed.
+`Map.prototype.set.call(constant, ...)` bypassed. In one run on saturated cores, a loop of `Map.set` took 2,100-2,600 ns
+per call before it was compiled, against 550 ns without the wrapper, and at best 165 ns against 113 ns afterwards.
 
 Each thread has one `ctx` object. A test showed that `Object.freeze(ctx)` broke other groups, so its shape is
 checked before each run.

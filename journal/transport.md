@@ -36,3 +36,14 @@ then have acted as a node toward the others. The device role now always uses TLS
 `TCP_USER_TIMEOUT` is 4 s and a connect attempt lasts 2.9 s, so no retransmission interval grows past about 2 s. In
 network namespaces, after two partitions of 17 s, the first new connection existed 19 ms and 91 ms after the link
 returned. There was no run without the option.
+
+## Very large frames
+
+A commit or a response can hold a briefcase of 256 MiB. Reading the code showed that such a frame was copied whole into
+direct memory, and that the connection dropped all other frames while more than 64 MiB were queued. By calculation, two
+copies occupy a 1 Gbit/s link for 4 s, and the election timeout is 1.2 s.
+
+Frames from 16 MiB now travel in fragments of 256 KiB, 1 MiB at a time, and other frames pass between them. A heartbeat
+that overtakes an entry would be rejected and cause a retransmission, so while the peer is not writable it names the last
+acknowledged entry. On loopback and saturated cores, a briefcase of 250 MB committed in 6.5 s without an election, and was
+read back in 6.6 s. There was no run on a slow link, and none without the change.
