@@ -74,3 +74,12 @@ The watchdog first requested a safepoint and interrupted the thread at once. On 
 line. Interpreted loops poll the interrupt flag and throw an exception that `catch` and `finally` see, and the stop that
 followed had only the function as its location: 65 of 200 runs with a `try` block, and 199 of 200 with the interrupt forced
 first. The interrupt, which only regular expressions need, now follows after 2 ms of further CPU time.
+
+## The tests with the compiler
+
+The module's tests run interpreted. In two manual runs with the Graal compiler, 158 and 157 of 159 passed.
+
+- A stop inside a compiled loop names the function's first line, because Truffle gives the function's root node as the
+  location of that safepoint. All 60 such loops of a further experiment were stopped.
+- One run that only produced garbage was charged with 121 MiB of heap growth; 8 more in a separate process were not. The
+  meter cannot tell whose objects were retained. The compiler's own memory is the likely cause, but that is unconfirmed.

@@ -1,12 +1,12 @@
 package io.postrider.bench.kafka;
 
-import io.postrider.server.local.Directories;
 import io.postrider.bench.cluster.Processes;
 import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.peer.PeerBenchmark;
 import io.postrider.bench.peer.PeerTraffic;
+import io.postrider.server.local.Directories;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
