@@ -165,7 +165,7 @@ final class OperationEvaluator {
         if (item.resumeToken == 0) {
             item.resumeToken = offset + 1;
         }
-        return Math.min(item.resumeToken - 1, mailbox.inbox.getNextOffset());
+        return Math.clamp(item.resumeToken - 1, 0, mailbox.inbox.getNextOffset());
     }
 
     /** Returns true if the group is suspended or has committed up to {@code offset}, and otherwise asks it to commit. */

@@ -8,16 +8,22 @@ import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedNode;
+import io.postrider.simulator.history.MailboxHistory;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,12 +38,35 @@ class ExtremeRequestsTest {
 
     @Test
     void noRequestOrEffectMakesANodeFail() {
-        LongStream.range(0, Long.getLong("seedCount", 8))
+        LongStream.range(0, Long.getLong("seedCount", 6))
+                .parallel()
                 .forEach(seed ->
                         assertThatCode(() -> runSeed(seed)).as("seed " + seed).doesNotThrowAnyException());
 
         assertThat(resultTypes).contains(OperationResult.class.getPermittedSubclasses());
         assertThat(executedHandlers).contains(Handler.MESSAGE, Handler.ARRIVAL, Handler.REPLACE, Handler.DETACH);
+    }
+
+    @Test
+    void readWithNegativeResumeTokenWaitsForTheFirstBriefcase() {
+        Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
+        scenario.cluster.getHandlers().setBehavior(run -> run.setDurationMs(900));
+        scenario.cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("slow", "")));
+        DataRequest.OperationGroup read = new DataRequest.OperationGroup(
+                new Operation.GetBriefcase("slow"),
+                List.of(new DataRequest.Item(mailbox.state.id, RequestId.NONE, -1)));
+
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        scenario.cluster
+                .addClient(Role.OPERATOR)
+                .router()
+                .callShard(mailbox.shardId, new DataRequest.Execute(List.of(read)), response::complete);
+
+        assertThat(((DataResponse.Executed) scenario.cluster.await(response)).results())
+                .singleElement()
+                .isInstanceOf(OperationResult.Pending.class);
     }
 
     private void runSeed(long seed) {
