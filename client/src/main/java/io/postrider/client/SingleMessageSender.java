@@ -64,6 +64,11 @@ final class SingleMessageSender {
         if (streams.size() > MAX_IDLE_CHANNELS && streams.firstEntry().getValue().openCallCount == 0) {
             streams.firstEntry().getValue().closeStream();
         }
+        // A message on a deleted mailbox's channel would be in doubt if its former shard did not answer.
+        Stream stream = streams.get(mailbox);
+        if (stream != null && stream.openCallCount == 0 && stream.channel.isSuperseded()) {
+            stream.closeStream();
+        }
         return streams.computeIfAbsent(mailbox, Stream::new);
     }
 

@@ -57,6 +57,12 @@ public abstract class MailboxTracker {
         return new MailboxLocation(mailboxId, shardId, epoch);
     }
 
+    /** Returns whether the cache maps the name to another mailbox id. */
+    public final boolean isSuperseded() {
+        MailboxLocation cached = locator.getCachedLocation(name);
+        return mailboxId != 0 && cached != null && cached.mailboxId() != mailboxId;
+    }
+
     /** Asks the directory whether the mailbox has left its shard, which is unreachable. */
     public final void verifyLocation() {
         lookUpLocation(() -> {});

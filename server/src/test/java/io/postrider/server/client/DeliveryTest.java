@@ -85,7 +85,32 @@ class DeliveryTest extends ClientFixture {
         });
 
         assertThat(awaitBriefcase(mailbox, "digest")).isEqualTo(expectedDigests);
-        // Later tests expect every shard at its preferred leader.
+        waitForOwners(owners);
+    }
+
+    @Test
+    void sendsToRecreatedMailboxWhileItsFormerOwnerIsFrozen() {
+        createMailbox(mailbox);
+        sendMessages(mailbox, "old");
+        client.deleteMailbox(selector, true).join();
+        client.createMailbox(mailbox, getSite(1)).join();
+        client.attachGroup(selector, RECORDER).join();
+        createChildren(100);
+        List<NodeInfo> owners = listOwners();
+
+        cluster.pauseMachine(0);
+        try {
+            sendMessages(mailbox, "new");
+        } finally {
+            cluster.resumeMachine(0);
+        }
+
+        assertThat(awaitBriefcase(mailbox, "recorder")).isEqualTo(List.of("new"));
+        waitForOwners(owners);
+    }
+
+    /** Later tests expect every shard at its preferred leader. */
+    private void waitForOwners(List<NodeInfo> owners) {
         for (int attempt = 0; !listOwners().equals(owners); attempt++) {
             assertThat(attempt).as("polls until leadership returns").isLessThan(1000);
             LockSupport.parkNanos(100_000_000);
