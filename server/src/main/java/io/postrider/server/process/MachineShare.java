@@ -12,6 +12,15 @@ public record MachineShare(double coreCount, long memoryBytes) {
     /** Up to this heap size a full collection by one thread is shorter than an election timeout. */
     private static final long MAX_SERIAL_HEAP_MIB = 1 << 10;
 
+    /** Page faults on untouched heap triple the pauses on a virtual machine. With fewer cores, start-up time matters more. */
+    private static final int MIN_PRE_TOUCH_CORE_COUNT = 4;
+
+    private static final long MAX_PRE_TOUCH_BYTES = 1280L << 20;
+
+    /** Most survivors are long-lived mailbox state, so they are copied only once. See journal/garbage-collection.md. */
+    private static final List<String> G1_OPTIONS =
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=0");
+
     /**
      * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
      * minutes, and a small young generation keeps pauses short. See journal/scale-machines.md.
@@ -31,6 +40,17 @@ public record MachineShare(double coreCount, long memoryBytes) {
         return coreCount < 4 ? Math.max(1, coreCount - 1) : Math.clamp(coreCount / 3, 4, 8);
     }
 
+    /**
+     * Touches the regions into which G1 will promote objects, by allocating one large array. {@code -XX:+AlwaysPreTouch}
+     * would also touch each later expansion of the heap, in a pause longer than an election timeout.
+     */
+    static void preTouchHeap() {
+        Runtime runtime = Runtime.getRuntime();
+        if (runtime.availableProcessors() >= MIN_PRE_TOUCH_CORE_COUNT) {
+            byte[] _ = new byte[(int) Math.min(runtime.totalMemory() * 2 / 5, MAX_PRE_TOUCH_BYTES)];
+        }
+    }
+
     /** Returns the options for heap, threads and collector, followed by {@code overrides}, which take precedence. */
     List<String> createJvmOptions(List<String> overrides) {
         // The rest is for message pages, socket buffers, compiled code, the page cache and other programs.
@@ -44,13 +64,11 @@ public record MachineShare(double coreCount, long memoryBytes) {
             options.add("-XX:+UseTransparentHugePages");
         }
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + Math.min(heapMib / 4, 1024) + "m"));
+            options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + heapMib / 4 + "m"));
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(
-                    processorCount == 1 && heapMib <= MAX_SERIAL_HEAP_MIB
-                            ? List.of("-XX:+UseSerialGC")
-                            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+                    processorCount == 1 && heapMib <= MAX_SERIAL_HEAP_MIB ? List.of("-XX:+UseSerialGC") : G1_OPTIONS);
         }
         if (coreCount < 1) {
             options.addAll(SHARED_CORE_OPTIONS);

@@ -50,6 +50,7 @@ final class NodeProcess implements NodeMonitor {
 
     NodeProcess(NodeOptions options, Consumer<Throwable> failureHandler) throws IOException {
         this.options = options;
+        MachineShare.preTouchHeap();
         ClusterFile cluster = ClusterFile.read(Path.of(options.clusterFile()))
                 .withSeeds(options.seeds())
                 .withRoutes(options.routes());
