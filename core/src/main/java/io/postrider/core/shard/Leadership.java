@@ -34,7 +34,7 @@ final class Leadership {
     // From 8 MiB/s, an entry for every request would cost a tenth more CPU time. See journal/entry-pacing.md.
     private static final int BUSY_WINDOW_MS = 125;
     private static final int BUSY_WINDOW_BYTES = 1 << 20;
-    private static final int BUSY_INTERVAL_MS = 2;
+    private static final int BUSY_INTERVAL_MS = 3;
 
     /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
     private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;

@@ -35,6 +35,10 @@ final class AppendBatch {
         attempts[runCount++] = attempt;
     }
 
+    int getRunCount() {
+        return runCount;
+    }
+
     void setCall(ShardCall call) {
         this.call = call;
     }
