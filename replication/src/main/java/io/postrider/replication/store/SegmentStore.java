@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The logs of all shards of one event loop, interleaved in shared segments. */
 public final class SegmentStore {
     private static final int IDLE_SPACE_CHECK_TICKS = 16;
+    private static final long FAST_BYTES_PER_TICK = 7 << 20;
 
     private final HostEnvironment environment;
     private final DiskQueue logQueue;
@@ -25,6 +26,7 @@ public final class SegmentStore {
     private final Map<Integer, ShardLog> logs = new TreeMap<>();
     private final long reserveBytes;
     private long freeBytes;
+    private long segmentTickCount;
     private long batchCountAtSpaceCheck;
     private int ticksSinceSpaceCheck;
     private boolean isCheckingSpace;
@@ -104,6 +106,7 @@ public final class SegmentStore {
         releaseSegments();
         pool.onTick(isDiskFull());
         ticksSinceSpaceCheck++;
+        segmentTickCount++;
         boolean isActive = isDiskFull() || writer.getLastBatchNumber() != batchCountAtSpaceCheck;
         if (!isCheckingSpace && (isActive || ticksSinceSpaceCheck >= IDLE_SPACE_CHECK_TICKS)) {
             isCheckingSpace = true;
@@ -152,10 +155,16 @@ public final class SegmentStore {
         long capacity = writer.getSegment().file().getCapacity();
         if (end > capacity) {
             writer.switchSegment(pool.startSegment());
+            segmentTickCount = 0;
             writeCheckpoint();
-        } else if (end > capacity / 2 && !isDiskFull()) {
+        } else if (end > capacity / 2 && !isDiskFull() && !isFillingFast()) {
             pool.prepareSpare();
         }
+    }
+
+    /** Preallocation writes every byte twice, which at this rate costs more latency than syncing a growing file. */
+    private boolean isFillingFast() {
+        return writer.getPosition() > (segmentTickCount + 1) * FAST_BYTES_PER_TICK;
     }
 
     /** Deletes a snapshot once the state that no longer refers to it is durable. */
