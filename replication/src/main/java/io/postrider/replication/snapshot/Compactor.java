@@ -12,7 +12,7 @@ public final class Compactor {
     /** Bounds the entry index, which takes about 60 bytes of heap per entry. */
     private static final int MAX_ENTRY_COUNT = 500_000;
 
-    private static final int LOG_BYTES_FACTOR = 16;
+    private static final int LOG_BYTES_FACTOR = 12;
     private static final int PINNED_BYTES_FACTOR = 4;
     /** Shorter than the minute between the sweeps of an idle data shard. */
     private static final int IDLE_TICKS = 100;
@@ -99,7 +99,7 @@ public final class Compactor {
         }
     }
 
-    /** Small snapshots cost about a twelfth of the log's writes; large ones about as much as the log. */
+    /** Small snapshots cost about a tenth of the log's writes; large ones about as much as the log. */
     private long getThresholdBytes() {
         return computeThresholdBytes(getSnapshotBytes(), 1);
     }
@@ -111,7 +111,9 @@ public final class Compactor {
     }
 
     private long getRetentionBytes() {
-        return 2 * PINNED_BYTES_FACTOR * getThresholdBytes();
+        return 2
+                * PINNED_BYTES_FACTOR
+                * Math.max(getThresholdBytes() / 3, context.getSettings().snapshotLogBytes());
     }
 
     private void updateRetention() {
