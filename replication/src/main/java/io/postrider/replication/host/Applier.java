@@ -171,6 +171,8 @@ final class Applier {
             stateMachine.apply(entry.index(), entry.term(), proposal.entry(), proposal.attachment());
         } else if (entry.type() == RecordType.DATA) {
             stateMachine.apply(entry.index(), entry.term(), joinFragments(entry.payload()), null);
+        } else if (entry.type() == RecordType.COMPRESSED_DATA) {
+            stateMachine.apply(entry.index(), entry.term(), EntryCompressor.decompressEntry(entry.payload()), null);
         }
         // Any other entry after a fragment means that the proposer lost its leadership before the last part.
         fragments.clear();

@@ -22,6 +22,7 @@ final class Proposer {
     private final ShardLog log;
     private final RaftCore consensus;
     private final Applier applier;
+    private final EntryCompressor compressor;
     private final List<Runnable> deferredProposals = new ArrayList<>();
     private long deferredBytes;
     private @Nullable FollowerHealth transferTarget;
@@ -33,6 +34,8 @@ final class Proposer {
         this.consensus = consensus;
         this.applier = applier;
         log = context.log();
+        // Compressing less than a block would not shorten a write.
+        compressor = new EntryCompressor(context.getSettings().blockBytes());
     }
 
     /** A large proposal becomes several entries, so that it delays no heartbeat and needs no large frame or record. */
@@ -48,7 +51,12 @@ final class Proposer {
             consensus.appendEntry(RecordType.FRAGMENT, new Slice(rest.array(), rest.offset(), frameBytes));
             rest = new Slice(rest.array(), rest.offset() + frameBytes, rest.length() - frameBytes);
         }
-        consensus.appendEntry(RecordType.DATA, rest);
+        Slice compressed = rest.length() == entry.length() ? compressor.compressEntry(entry) : null;
+        if (compressed == null) {
+            consensus.appendEntry(RecordType.DATA, rest);
+        } else {
+            consensus.appendEntry(RecordType.COMPRESSED_DATA, compressed);
+        }
         applier.addProposal(log.getIndex().getLastIndex(), entry, attachment);
     }
 

@@ -49,6 +49,7 @@ public final class ReplicaHost {
 
     /** Reads the store, which blocks, reports each stored replica to {@code listener}, and starts receiving frames. */
     public static ReplicaHost open(HostEnvironment environment, HostListener listener) throws IOException {
+        EntryCompressor.loadLibrary();
         ReplicaHost host = new ReplicaHost(environment, listener);
         host.store.listLogs().forEach(host::startReplicaIfMember);
         environment.network().setReceiver(FrameType.REPLICATION, host::onFrame);

@@ -2,7 +2,7 @@ package io.postrider.replication.store;
 
 import org.jspecify.annotations.Nullable;
 
-/** The kinds of record in segment and snapshot files. The first four are log entries. */
+/** The kinds of record in segment and snapshot files. */
 public enum RecordType {
     /** A proposal, or the last part of one that was split. */
     DATA,
@@ -15,7 +15,9 @@ public enum RecordType {
     SHARD_STATE,
     /** Ends one write. The next record starts at the next block boundary. */
     BATCH_END,
-    SNAPSHOT_CHUNK;
+    SNAPSHOT_CHUNK,
+    /** A whole proposal, compressed. */
+    COMPRESSED_DATA;
 
     private static final RecordType[] VALUES = values();
 
@@ -24,6 +26,6 @@ public enum RecordType {
     }
 
     public boolean isEntry() {
-        return compareTo(MEMBERSHIP) <= 0;
+        return compareTo(MEMBERSHIP) <= 0 || this == COMPRESSED_DATA;
     }
 }

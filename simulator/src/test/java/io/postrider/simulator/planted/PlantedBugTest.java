@@ -55,7 +55,12 @@ class PlantedBugTest {
     @Test
     void missingDuplicateCheckViolatesP2() throws Exception {
         Patch patch = new Patch("core.state.AppendApplier", "if (sequence > channel.lastSequence) {", "if (true) {");
-        assertThat(findViolation("random seeds", "P2", List.of(patch)))
+        // A repeat of a channel's last message leaves its sequence unchanged, and would not reach the listener.
+        Patch notification = new Patch(
+                "core.state.AppendApplier",
+                "channel.lastSequence != previousSequence",
+                "reason == null || channel.lastSequence != previousSequence");
+        assertThat(findViolation("random seeds", "P2", List.of(patch, notification)))
                 .startsWith("P2")
                 .contains("accepted again");
     }
