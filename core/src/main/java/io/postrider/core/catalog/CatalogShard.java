@@ -6,6 +6,7 @@ import io.postrider.core.log.ShardService;
 import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.routing.Router;
@@ -44,6 +45,7 @@ public final class CatalogShard implements ShardService {
     private final ControllerEvaluator evaluator;
     private final Supplier<CatalogCommand.@Nullable Initialize> initialization;
     private CatalogState state = new CatalogState(this::onAssignmentChanged);
+    private boolean isRestoring;
     private @Nullable ReplicatedLog log;
 
     /** Non-null exactly while this replica leads. */
@@ -270,7 +272,25 @@ public final class CatalogShard implements ShardService {
     @Override
     public SnapshotSink beginRestore() {
         state = new CatalogState(this::onAssignmentChanged);
-        return state.beginRestore();
+        isRestoring = true;
+        SnapshotSink sink = state.beginRestore();
+        return new SnapshotSink() {
+            @Override
+            public void writeChunk(Slice chunk) {
+                sink.writeChunk(chunk);
+            }
+
+            @Override
+            public void finish() {
+                sink.finish();
+                isRestoring = false;
+            }
+        };
+    }
+
+    /** Returns the topology that this replica has applied, which may be stale, or null during a restore. */
+    public @Nullable Topology readAppliedTopology() {
+        return isRestoring ? null : CatalogViews.listChanges(state, 0, context.getLimits());
     }
 
     @Override

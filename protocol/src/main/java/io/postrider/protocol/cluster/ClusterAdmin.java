@@ -13,6 +13,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -95,13 +96,9 @@ public final class ClusterAdmin {
     Cancellable collectReports(boolean isDetailed, Consumer<StatusBuilder> callback) {
         CancellableSlot slot = new CancellableSlot();
         fetchTopology(slot, 0, topology -> {
-            List<NodeInfo> nodes = topology.getNodes().stream()
-                    .filter(node -> node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING)
-                    .map(Topology.NodeEntry::info)
-                    .toList();
             slot.setStep(ReportCollector.collectReports(
                     router,
-                    nodes,
+                    listMembers(topology),
                     isDetailed,
                     refusalListener,
                     reports -> callback.accept(new StatusBuilder(topology, reports))));
@@ -110,19 +107,56 @@ public final class ClusterAdmin {
     }
 
     private void pollDrain(
-            CancellableSlot slot, Request request, IntConsumer listener, Consumer<@Nullable Failure> callback) {
+            CancellableSlot slot,
+            ClusterRequest.DrainNodes request,
+            IntConsumer listener,
+            Consumer<@Nullable Failure> callback) {
+        IntConsumer onCounted = remainingCount -> {
+            if (remainingCount == 0) {
+                callback.accept(null);
+                return;
+            }
+            slot.setStep(router.getLoop()
+                    .schedule(
+                            DRAIN_POLL_INTERVAL_MS,
+                            TimeUnit.MILLISECONDS,
+                            () -> pollDrain(slot, request, listener, callback)));
+            listener.accept(remainingCount);
+        };
         slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, request, response -> {
-            if (response instanceof ClusterResponse.DrainProgress(int remainingCount) && remainingCount > 0) {
-                slot.setStep(router.getLoop()
-                        .schedule(
-                                DRAIN_POLL_INTERVAL_MS,
-                                TimeUnit.MILLISECONDS,
-                                () -> pollDrain(slot, request, listener, callback)));
-                listener.accept(remainingCount);
+            if (!(response instanceof ClusterResponse.DrainProgress(int remainingCount))) {
+                callback.accept((Failure) response);
+            } else if (remainingCount > 0) {
+                onCounted.accept(remainingCount);
             } else {
-                callback.accept(response instanceof Failure failure ? failure : null);
+                countVotingReplicas(slot, request.nodeIds(), onCounted);
             }
         }));
+    }
+
+    /** Asks the replicas themselves, because the catalog may not yet know that a shard has made a node a voter. */
+    private void countVotingReplicas(CancellableSlot slot, List<Long> nodeIds, IntConsumer callback) {
+        fetchTopology(
+                slot,
+                0,
+                topology -> slot.setStep(ReportCollector.collectReports(
+                        router,
+                        listMembers(topology),
+                        false,
+                        refusalListener,
+                        reports -> callback.accept((int) reports.stream()
+                                .flatMap(report -> report.replicas().stream())
+                                .filter(replica -> !Collections.disjoint(replica.voterIds(), nodeIds))
+                                .map(NodeReport.ReplicaReport::shardId)
+                                .distinct()
+                                .count()))));
+    }
+
+    private static List<NodeInfo> listMembers(TopologySnapshot topology) {
+        return topology.getNodes().stream()
+                .filter(node -> node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING)
+                .map(Topology.NodeEntry::info)
+                .toList();
     }
 
     private void fetchTopology(CancellableSlot slot, int retryCount, Consumer<TopologySnapshot> callback) {

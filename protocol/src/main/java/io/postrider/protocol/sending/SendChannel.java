@@ -220,6 +220,10 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             return;
         }
         endAttempt();
+        if (acknowledgedSequence > attemptStartSequence) {
+            // A mailbox that accepts a part of each attempt is draining, so the delay must not keep growing.
+            retryCount = 0;
+        }
         switch (refusal.reason()) {
             case SEQUENCE_GAP -> onSequenceGap(refusal.lastSequence());
             case NOT_HERE -> followRedirect(refusal.hint());

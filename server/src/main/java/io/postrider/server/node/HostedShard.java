@@ -51,7 +51,10 @@ final class HostedShard implements StateMachine {
         if (termResponders.size() == MAX_TRACKED_REQUESTS) {
             termResponders.remove(termResponders.iterator().next());
         }
-        termResponders.add(responder);
+        if (!termResponders.add(responder) && request instanceof DataRequest.Append) {
+            // Logging each retransmission of a batch that is still pending would keep a slow log from ever catching up.
+            return;
+        }
         service.onRequest(request, role, response -> {
             if (termResponders == openResponders) {
                 termResponders.remove(responder);

@@ -203,10 +203,12 @@ final class NodeLoop implements HostListener {
                     ? factory.createDataShard(context)
                     : new DirectoryShard(context, router.getTopology());
         }
-        return new CatalogShard(context, router, environment.evaluator(), () -> {
+        CatalogShard catalog = new CatalogShard(context, router, environment.evaluator(), () -> {
             ClusterContact contact = agent.getDiscovery().getContact();
             return contact == null ? null : new CatalogCommand.Initialize(contact.founders(), config.failureDomain());
         });
+        agent.getTopology().setLocalCatalog(catalog);
+        return catalog;
     }
 
     @Override
@@ -214,6 +216,7 @@ final class NodeLoop implements HostListener {
         Objects.requireNonNull(supervisors.remove(replica.getShardId())).close();
         if (replica.getShardId() == ShardIds.CATALOG) {
             agent.getDiscovery().setHostsCatalog(false);
+            agent.getTopology().setLocalCatalog(null);
         }
     }
 

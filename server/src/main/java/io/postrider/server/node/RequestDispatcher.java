@@ -23,6 +23,14 @@ final class RequestDispatcher implements Network.Receiver {
     private final NodeLoop loop;
     private final NodeAgent agent;
 
+    /** Equal for the retransmissions of one call on one connection. */
+    private record Responder(Peer sender, long callId) implements Consumer<Response> {
+        @Override
+        public void accept(Response response) {
+            sender.send(FrameType.RESPONSE, ResponseFrame.CODEC.encode(new ResponseFrame(callId, response)));
+        }
+    }
+
     RequestDispatcher(NodeLoop loop) {
         this.loop = loop;
         agent = loop.getAgent();
@@ -31,9 +39,7 @@ final class RequestDispatcher implements Network.Receiver {
     @Override
     public void onFrame(Peer sender, Slice bytes) {
         RequestFrame frame = RequestFrame.CODEC.decode(bytes);
-        long callId = frame.callId();
-        Consumer<Response> responder = response ->
-                sender.send(FrameType.RESPONSE, ResponseFrame.CODEC.encode(new ResponseFrame(callId, response)));
+        Consumer<Response> responder = new Responder(sender, frame.callId());
         if (!(frame.request() instanceof ClusterRequest request)) {
             dispatchToLeader(frame.shardId(), frame.request(), sender.getRole(), responder);
             return;

@@ -1,5 +1,6 @@
 package io.postrider.server.node;
 
+import io.postrider.core.catalog.CatalogShard;
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The process's copy of the topology, saved on disk. Mirrors keep it current. Other nodes fetch it when they first host
@@ -40,6 +42,7 @@ final class TopologyCache {
     private final StateFile<Topology> file;
     private final CacheRefresher refresher;
     private volatile TopologySnapshot snapshot = TopologySnapshot.EMPTY;
+    private @Nullable CatalogShard localCatalog;
     private long requiredVersion;
     private volatile boolean isPrefetchScheduled;
     private boolean hasFetched;
@@ -58,6 +61,10 @@ final class TopologyCache {
 
     TopologySnapshot getSnapshot() {
         return snapshot;
+    }
+
+    void setLocalCatalog(@Nullable CatalogShard catalog) {
+        localCatalog = catalog;
     }
 
     void refresh(Runnable onDone) {
@@ -107,12 +114,22 @@ final class TopologyCache {
         agent.getCatalog().callCatalog(new ClusterRequest.ReadTopology(snapshot.getVersion()), response -> {
             onResponse(response);
             if (response instanceof Failure) {
+                readLocalCatalog();
                 fetchFromMirror(() -> callback.accept(false));
             } else {
                 hasFetched = true;
                 callback.accept(true);
             }
         });
+    }
+
+    /** Without any topology, an operator could not even recover a catalog that has lost its quorum. */
+    private void readLocalCatalog() {
+        Topology applied =
+                localCatalog == null || snapshot.getVersion() > 0 ? null : localCatalog.readAppliedTopology();
+        if (applied != null) {
+            onResponse(new ClusterResponse.TopologyChanges(applied));
+        }
     }
 
     private void fetchFromMirror(Runnable onDone) {
