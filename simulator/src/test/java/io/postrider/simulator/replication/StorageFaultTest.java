@@ -20,8 +20,11 @@ class StorageFaultTest {
     @Test
     void idleShardAndLostFollowerPinNoSegments() {
         third.cutPower();
-        cluster.commitEntries(0, 5000);
-        assertThat(first.disk.getUsedBytes()).isLessThan(256 << 10);
+        // An idle shard may pin up to 64 times snapshotLogBytes, and the bound must hold at every point of that cycle.
+        for (int round = 0; round < 30; round++) {
+            cluster.commitEntries(0, 1000);
+            assertThat(first.disk.getUsedBytes()).isLessThan(80 * ReplicationSettings.TINY.snapshotLogBytes());
+        }
     }
 
     @Test
