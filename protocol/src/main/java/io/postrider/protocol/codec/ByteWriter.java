@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** A growable output buffer. Variable-length integers are unsigned LEB128. */
 public final class ByteWriter {
+    private static final int MAX_BYTES = Integer.MAX_VALUE - 8;
+
     private byte[] array;
     private int size;
 
@@ -33,10 +35,18 @@ public final class ByteWriter {
     public int reserve(int length) {
         int position = size;
         if (length > array.length - position) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(position, length), array.length * 2));
+            array = Arrays.copyOf(array, chooseCapacity(array.length, (long) position + length));
         }
         size = position + length;
         return position;
+    }
+
+    static int chooseCapacity(int capacity, long requiredBytes) {
+        if (requiredBytes > MAX_BYTES) {
+            throw new IllegalArgumentException(
+                    "the encoding has at least " + requiredBytes + " bytes; the limit is " + MAX_BYTES);
+        }
+        return Math.clamp(2L * capacity, (int) requiredBytes, MAX_BYTES);
     }
 
     public void writeByte(int value) {

@@ -26,6 +26,12 @@ class CodecTest {
     }
 
     @Test
+    void writerKeepsGrowingGeometricallyAboveOneGibibyte() {
+        assertThat(ByteWriter.chooseCapacity(1 << 30, (1 << 30) + 1)).isGreaterThan(3 << 29);
+        assertThatThrownBy(() -> ByteWriter.chooseCapacity(1 << 30, 1L << 31)).hasMessageContaining("2147483648 bytes");
+    }
+
+    @Test
     void distinguishesUnionMembers() {
         assertThat(CODEC.decode(CODEC.encode(new Origin()))).isEqualTo(new Origin());
     }
