@@ -8,7 +8,7 @@ Other mailboxes must keep their latency beside a slow, looping or allocating han
 1. A run of 1 ms is never preempted, so its groups stayed in the shared lane. One such group raised its mailbox's median
    latency from 5 to 17 ms.
 2. All groups of isolated code shared a lane without preemption, so healthy ones waited for the timeouts of the others.
-3. A loop stalled the shared lane four times before its code was isolated, each time for up to 125 ms, because class
+3. A loop could stall the shared lane four times before its code was isolated, each time for up to 125 ms, because class
    loading anywhere in the process extended the time slice.
 4. Every shard of a node could run an allocating handler at once.
 
