@@ -1,0 +1,65 @@
+# Independent check
+
+## Problem
+
+The simulator and `bench faults` were written with knowledge of the servers. A model that had written none of the code
+derived `verification/` from the documents alone, and read server code only afterwards, to fix findings.
+
+## Design
+
+| Option | Result |
+|---|---|
+| Compare final counts and digests | Finds loss and duplicates, but not output of a discarded run or a stale read. Kept for the hot mailbox, where it costs nothing per message. |
+| Report every run, with a random nonce in a hash chain | Chosen. Two executions of an event differ, so mixed executions break the chain, and each read can be matched to one committed run. |
+| Only traced groups | Every run would have an effect and commit at once. A tally without effects keeps nonces in its briefcase to cover deferred commits. |
+
+The expected messages come from the senders' records alone: each new instance's `getLastSequence` must lie between what
+its predecessor had acknowledged and what it had sent.
+
+## Runs
+
+Separate machines were virtual, with two cores, TLS, and the clients on another machine. Moves count successful calls;
+handlers requested more.
+
+| Run | Cluster | Faults | Messages | Moves | Violations |
+|---|---|---|---|---|---|
+| 1 | 4 local processes | 1 kill, 1 pause, 3 kills of all | 144,616 | 385 | 0 |
+| 2, at 7b3ea2e | 5 machines | The full schedule | 5,573,581 | 2,652 | 0 |
+| 3 | 3 local processes | Old, empty and corrupt disk, SIGTERM, join and drain | 269,680 | 531 | 0 |
+| 4 | 6 local processes | 4 pauses, 1 kill, 1 old disk | 300,419 | 879 | 2 (the first finding) |
+| 5, at a999c10 | 4 local processes | 51 pauses and kills | 590,972 | 4,062 | 0 |
+
+The full schedule has 14 faults in 395 s: SIGKILL, a pause, an isolated machine, a one-way partition in each direction, a
+2:3 partition, power loss of one machine, 5% packet loss with duplication and reordering, clock jumps of +25 s and -25 s,
+a full disk, power loss of all machines, and two seeds destroyed and replaced in turn.
+
+## Findings
+
+No run lost, repeated or reordered a message. All but the first finding came from trying the documents' sentences literally.
+
+| Finding | Cause | Resolution |
+|---|---|---|
+| `sendMessage` failed with `SENDER_EXPIRED` and an unknown outcome after the same client had recreated the mailbox. | It used the deleted mailbox's channel, whose node was frozen. | It drops an idle channel when the location cache has another mailbox id. A client that has not seen the recreation can still get this documented error. |
+| `deleteMailbox` reported `notApplied`, yet the mailbox refused sends and later disappeared. | A group was suspended after the deletion began. | The outcome is `unknown`, and the message says that the deletion is pending. |
+| `status` with `device.json` reported every node as down. | A refusal counted as no answer. | It fails with `UNAUTHORIZED`. |
+| Attaching equal params with reordered keys gave `GROUP_CONFLICT`. | Params were compared as bytes. `Map.of` has another order in each JVM. | Attach compares decoded values. Reordered params that contain bytes still conflict. |
+| A cycle of two mailboxes stalled with `maxBacklogBytes` 200,000 and `maxOutboxBytes` 100,000. | Both backlogs and outboxes were full; one outbox had overshot its limit fourfold. | Open. It drains with limits of 16 MB and 1 MB. A cycle that multiplies messages can fill any limit. `status` reports the stall. |
+| `poll({timeoutMs: 0})` returned nothing although messages were saved. | The first fetch had not returned. | Documented. |
+| A move to a restarted machine took up to 15 s. | It waits until leadership has returned there. | Open; a delay only. |
+| Python senders paused 5 s when their node became silent. | Not investigated; script senders paused less than 3 s. | Open; a delay only. |
+
+A wrong guess: reads that stalled for 16 s in run 2 ended just after a clock jump. The logs show that they ended with the
+return of leadership, for which moves were waiting.
+
+## Tests that their authors changed after a failure
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CatalogOutageTest` | Expects exactly the shards without a quorum, instead of one reason | As strict |
+| `DeliveryFaultsTest` | Drops only append responses | As strict |
+| `DurabilityChecker`, `PlantedBugTest` | Decompress synced records; the planted bug also reports a repeat | As strict |
+| `DemoTest` | Seed 3 instead of 1 | Hides nothing: seed 1 is exact too |
+| `CrashMatrixTest` | A move may end in `NO_LIVE_NODE` with an unknown outcome if its destination is the victim | Weaker, but the documented behaviour |
+| `DiskFaultsTest` | Disks that fill at once may delay sends instead of refusing them; some disk, not each, must refuse a write; a move waits 5 s after space returns | Weaker. Without the wait, the move gets the retryable `DISK_FULL`. |
+| `SendOutcomeChecker` | Frames that the network copied are exempt from the `notApplied` check | Weaker; the guarantees now state the reliance on TCP |
+| `StorageFaultTest` | Disk limit 640 KiB instead of 256 KiB, checked 30 times instead of once | Weaker bound, following a deliberate change of the snapshot interval; still finds unbounded growth |
