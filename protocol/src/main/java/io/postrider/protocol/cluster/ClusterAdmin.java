@@ -142,7 +142,7 @@ public final class ClusterAdmin {
                 topology -> slot.setStep(ReportCollector.collectReports(
                         router,
                         listMembers(topology),
-                        false,
+                        true,
                         refusalListener,
                         reports -> callback.accept((int) reports.stream()
                                 .flatMap(report -> report.replicas().stream())

@@ -188,6 +188,12 @@ public final class SimulatedCluster {
         if (leader == null) {
             return false;
         }
+        // A rebooted voter waits for every member, so a lost learner must be removed too.
+        List<NodeInfo> hosts =
+                replicas.stream().map(replica -> replica.getNode().getInfo()).toList();
+        if (!leader.getReplica().getMembership().learners().stream().allMatch(learner -> learner.isIn(hosts))) {
+            return false;
+        }
         Set<SimulatedMachine> currentMachines =
                 new HashSet<>(List.of(leader.getNode().getMachine()));
         ReplicaStatus leaderStatus = leader.getReplica().getStatus();
