@@ -12,6 +12,13 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 6 | 912, 1396 | A handler's send became a dead letter although its destination existed (P5). | An outbox channel that had accepted nothing expired while a full backlog refused its first message. | If the destination's mailbox id still exists, the route opens a new channel. |
 | 7 | 4093, 5814, 8207 (3 in 8,000) | An outbox never drained. | Its first effect attached a group whose namesake was detaching, and that group was paused at the outbox limit. | A detaching group is not paused while an attach is the outbox's next effect. |
 | 8 | 2093 (1 in 8,000) | One `ctx.createMailbox` created its mailbox twice (P3). | The mailbox was deleted between the effect and its repetition by a new leader. | The directory remembers the effect's request id. |
+| 9 | 85647 | `drain` succeeded while the machine was still a voter. | The report of its promotion was lost, and `drain` trusted the catalog. | `drain` also asks the replicas. The first fix asked for reports without replicas and changed nothing; only a replay on the old code showed that. |
+| 10 | 88090 | A shard on a slow link never caught up. | The leader logged every retransmission of a batch that was still pending, faster than the link could replicate. | It ignores those retransmissions. |
+| 11 | 95392 | A sender advanced by a few messages every 2 s. | Its backoff after `BACKLOG_FULL` kept growing although each attempt was accepted in part. | Progress restarts the backoff. |
+| 12 | 97169 | `recover` never started. | The catalog lost its quorum before any surviving node had the topology. | A node without one reads its own catalog replica. |
+
+Bugs 9 to 12 each occurred once in more than 80,000 seeds. Each fix was applied alone to the failing commit, and the seed
+then passed. They have no scripted test yet.
 
 Two more came from writing down the fault model, before the first run:
 

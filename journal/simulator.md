@@ -58,6 +58,7 @@ Each was an error in a checker, which was corrected and not loosened beyond the 
 - A forced detach also answers a waiting detach without force, with unhandled messages.
 - A create whose target is down succeeds if another call has reserved the name, just before that mailbox is installed.
 - The first group of a mailbox may start before retained events that are not messages.
+- A loss counted as repaired while a dead learner was still a member. A reboot then rightly waits for `recover`.
 
 ## Duplicates and the outcome "not applied"
 
