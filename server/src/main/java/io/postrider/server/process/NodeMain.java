@@ -1,5 +1,6 @@
 package io.postrider.server.process;
 
+import io.postrider.server.node.NodeSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;
@@ -12,10 +13,14 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        runNode(arguments[0], NodeSettings.DEFAULT);
+    }
+
+    static void runNode(String argument, NodeSettings settings) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         NodeProcess node;
         try {
-            node = new NodeProcess(NodeOptions.parseArgument(arguments[0]), NodeMain::haltProcess);
+            node = new NodeProcess(NodeOptions.parseArgument(argument), settings, NodeMain::haltProcess);
         } catch (IOException | UncheckedIOException | IllegalArgumentException | IllegalStateException exception) {
             LOGGER.debug("The node cannot start", exception);
             System.err.println("postrider: " + (exception instanceof IOException ? exception : exception.getMessage()));

@@ -48,7 +48,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodeRuntime runtime;
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 
-    NodeProcess(NodeOptions options, Consumer<Throwable> failureHandler) throws IOException {
+    NodeProcess(NodeOptions options, NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
         this.options = options;
         MachineShare.preTouchHeap();
         ClusterFile cluster = ClusterFile.read(Path.of(options.clusterFile()))
@@ -74,7 +74,7 @@ final class NodeProcess implements NodeMonitor {
                 cluster.listSeedNodes(),
                 cluster.failureDomain(),
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
-                NodeSettings.DEFAULT);
+                settings);
         List<LoopEnvironment> environments = createEnvironments(self, cluster.limits());
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
         runtime.start(failureHandler::accept);

@@ -16,7 +16,7 @@ class ArchitectureTest {
     private static final List<String> MODULE_ORDER = List.of(
             "protocol", "core", "replication", "script", "transport", "client", "server", "bench", "cli", "simulator");
 
-    private static final JavaClasses CLASSES = new ClassFileImporter()
+    static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.postrider");
 
