@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * events stay in pinned pages until their chunk is written, so a backlog is never copied to the heap as a whole.
  */
 public final class SnapshotWriter implements StateMachine.SnapshotSource {
+    /** Keeps a chunk near 0.5 ms, because a request waits for one at each of its steps. See journal/apply-path.md. */
+    private static final int MAX_SOURCES_PER_CHUNK = 96;
+
+    private static final int MAX_SMALL_MAILBOX_BYTES = 1024;
+
     private final ShardState state;
     private final int chunkBytes;
     private final long[] mailboxIds;
@@ -27,6 +32,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     private final MailboxWriter mailboxWriter;
     private final Prefetcher prefetcher = new Prefetcher();
     private int nextMailboxIndex;
+    private @Nullable ByteWriter encodedItems;
 
     private interface ItemSource {
         /** Writes at least one item, and returns whether more remain. */
@@ -55,9 +61,12 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
 
     @Override
     public @Nullable Slice readChunk() {
-        ByteWriter chunk =
-                new ByteWriter(Math.min(chunkBytes + chunkBytes / 8, 512 * (1 + Math.min(mailboxIds.length, 1024))));
-        while (chunk.getSize() < chunkBytes && (!captured.isEmpty() || nextMailboxIndex < mailboxIds.length)) {
+        ByteWriter chunk = new ByteWriter(Math.min(
+                chunkBytes + chunkBytes / 8, 512 * (1 + Math.min(mailboxIds.length, 2 * MAX_SOURCES_PER_CHUNK))));
+        int sourceCount = 0;
+        while (chunk.getSize() < chunkBytes
+                && sourceCount < MAX_SOURCES_PER_CHUNK
+                && (!captured.isEmpty() || nextMailboxIndex < mailboxIds.length)) {
             if (captured.isEmpty()) {
                 if (nextMailboxIndex % Prefetcher.BATCH_SIZE == 0) {
                     prefetchMailboxes();
@@ -68,6 +77,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 }
             } else if (!captured.getFirst().writeNext(chunk)) {
                 captured.removeFirst();
+                sourceCount++;
             }
         }
         return chunk.getSize() == 0 ? null : chunk.toSlice();
@@ -97,15 +107,33 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
 
     private void capture(
             Mailbox mailbox, Reservation.@Nullable Header reservation, @Nullable Long departureReservationId) {
+        // A small mailbox is encoded at once, so that the collector copies one array instead of dozens of objects.
+        long byteCount =
+                MailboxWriter.estimateBulkBytes(mailbox) - mailbox.inbox.getByteCount() + mailbox.getOutboxBytes();
+        ByteWriter encoded = byteCount < MAX_SMALL_MAILBOX_BYTES && mailbox.diagnostics == null
+                ? new ByteWriter(256 + (int) byteCount)
+                : null;
+        encodedItems = encoded;
         addItem(new SnapshotItem.Begin(mailbox.id, mailbox.name, reservation, departureReservationId));
         mailboxWriter.writeBulk(mailbox);
         mailboxWriter.writeRemainder(mailbox);
+        encodedItems = null;
+        if (encoded != null) {
+            captured.add(chunk -> {
+                chunk.writeRaw(encoded.getArray(), 0, encoded.getSize());
+                return false;
+            });
+        }
         if (mailbox.inbox.getByteCount() > 0) {
             captured.add(new EventSource(mailbox.inbox.createView()));
         }
     }
 
     private void addItem(SnapshotItem item) {
+        if (encodedItems != null) {
+            SnapshotItem.CODEC.write(encodedItems, item);
+            return;
+        }
         captured.add(chunk -> {
             SnapshotItem.CODEC.write(chunk, item);
             return false;
