@@ -21,3 +21,20 @@ row, run alternately, three rounds each; ranges in ns. The machine was oversubsc
 
 Compact headers gave no measurable speed. Huge pages matter more than expected because a TLB miss in a virtual machine
 walks two page tables.
+
+## Snapshots and lookups at full load
+
+In `peer` at 2,500,000 messages/s, snapshots took 17% of a node's CPU time, and the disk got 1.16 GB/s. A snapshot holds the
+messages of the last 2 s, whose runs are uncommitted, and one was due after four times its size in log. The directory
+shards also took snapshots every few seconds, to free segments that the data shards still needed.
+
+| Change | Share of a node's CPU time before | After, at 3,500,000 messages/s |
+|---|---|---|
+| Threshold 16 times the snapshot, with jitter; prefetching in the writer | 17% | Below the profile's 5% cut-off |
+| Load each hash slot and mailbox header in a loop without branches on the key | 6.8% (83 ns per apply) | 6.7% (60 ns) |
+
+Together with entry pacing and a larger young generation, messages per CPU second rose from 273,000 to 372,000 (one run
+each). The threshold is now 12 times, because compression makes the same log bytes last longer.
+
+A `commitAgeMs` of 5 s instead of 2 s gave 176,000 messages per CPU second in `campaign`, against 171,000 and 182,000.
+Pages then grew old enough for every sweep to compact them, which stalled the loop for 10 to 30 ms. It stays at 2 s.

@@ -1,0 +1,28 @@
+# Pacing at full load
+
+## Problem
+
+A leader proposed an entry in every loop iteration. At full load, system calls, wake-ups and log writer threads took about
+a quarter of a node's CPU time, and a third of a client loop's.
+
+## Measurements
+
+`campaign` at 2,000,000 messages/s, one exact run per row. Each pair ran on one virtual machine.
+
+| Pair | Entries of a busy shard | Batches of a busy client | Server cores | Client loops busy | p50, ms |
+|---|---|---|---|---|---|
+| 1 | Unpaced | 2 ms | 13.3 | 61% | 19.1 |
+| 1 | 2 ms, and no preallocation | 2 ms | 12.1 | 61% | 17.1 |
+| 2 | 2 ms | 2 ms | 11.9 | 68% (ZGC) | 16.4 |
+| 2 | 2 ms, Parallel collector | 4 ms | 11.6 | 59% (ZGC) | 18.9 |
+| 2 | 3 ms | 4 ms | 11.2 | 52% (G1) | 18.2 |
+
+## Decision
+
+3 ms from 8 MiB/s per shard, and 4 ms from 32 channels per batch. Lighter traffic is not delayed.
+
+More event loops did not help. With 6 or 7 per node instead of 4, each was 45 to 50% busy instead of 62%, but the servers
+took 13.5 to 13.7 cores, and p99 was 177 and 613 ms in runs that also had disk stalls or steal time.
+
+Not tried: a mailbox's first output opens a channel and binds the route, which are two more log entries in series, both
+unpaced. With 200,000 mailboxes such outputs stay frequent for minutes.

@@ -1,0 +1,42 @@
+# Garbage collection
+
+## Problem
+
+An output passes through up to two nodes and the generator, so pauses of all four JVMs add to its latency, and each
+pause leaves a backlog. With G1's 20 ms goal and a 1 GiB initial heap, `campaign` at 2,000,000 messages/s fell behind;
+the backlog then survived each collection, and pauses reached 211 ms.
+
+## Measurements
+
+`campaign` at 2,000,000 messages/s on the machine of docs/performance.md, 14 to 20 s windows, all exact. Each row is
+one run, so differences below about a third are noise. Rows of one series had the same code and virtual machine.
+
+| Series | Nodes | Generator | Node pauses, ms | p50, ms | p99, ms | Moving p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | G1, 20 ms goal, 1 GiB initial heap | G1 defaults | 16-211 | 2,363 | 5,026 | 5,112 |
+| 1 | ZGC | ZGC | below 5 | 75 | 413 | 596 |
+| 2 | G1, 4 GiB young generation, touched | The same | 31-48, every 7 s | 17 | 95 | 137 |
+| 2 | ZGC, 8 GiB, touched (8% steal time) | ZGC | below 13 | 38 | 150 | 191 |
+| 3 | G1, 768 MiB young, no survivor copies, untouched | ZGC | 15-48 | 16 | 126 | 127 |
+| 3 | G1, 10 ms goal, no survivor copies, touched | G1, 512 MiB young | 7-17, every 0.9 s | 18 | 58 | 79 |
+| 3 | Parallel, 768 MiB young, touched (disk stalls up to 117 ms) | ZGC | 9-22 | 19 | 171 | 191 |
+
+The runs of series 3 also differed in pacing (journal/entry-pacing.md). Shenandoah was not tried.
+
+## Decision
+
+G1 with a 10 ms goal and `MaxTenuringThreshold=0`. By our count of the objects, most survivors are new long-lived
+state, chiefly the route of a mailbox's first output, so a pause is proportional to the time since the last one. A large
+young generation therefore only trades many short pauses for a few long ones, and ageing only repeats the copy.
+
+ZGC has no pauses, but event loops were about an eighth busier and the median doubled. It has no compressed pointers,
+and gets no huge pages under the kernel's default for shared memory. Parallel would eventually stop for a full collection.
+
+Workers now overwrite their copy of a committed briefcase in place, instead of retaining a new array per commit. This
+was not measured alone.
+
+## A wrong turn
+
+`-XX:+AlwaysPreTouch` looked free, because it halved the pauses. It also touches every later expansion of the heap inside
+the pause: growing from 3 to 6 GiB stopped a node for 2 s, longer than an election timeout. A node now allocates one array
+of 40% of its initial heap at start-up instead, which touches the low regions into which G1 promotes.
