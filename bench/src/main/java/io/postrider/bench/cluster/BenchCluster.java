@@ -114,6 +114,8 @@ public final class BenchCluster implements AutoCloseable {
             owned.checkProcesses(gate);
             report.addFigure("peakRssMiB", owned.getMonitor().getPeakRssMiB());
         } else if (gate.isExact()) {
+            // Deleting can take minutes on a large cluster, and its failure would discard the figures.
+            Progress.printLine("deleting the mailboxes of an exact run with the figures %s", report);
             client.deleteMailbox(Selector.of(prefix + "*"), true).join();
         }
         finished = true;

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderTracker {
     static final int SILENCE_TIMEOUT_MS = 250;
-    private static final int PING_TIMEOUT_MS = 500;
+    private static final int MIN_PING_TIMEOUT_MS = 500;
+    private static final int MAX_PING_TIMEOUT_MS = 10_000;
+    private static final int PING_TIMEOUT_DIVISOR = 4;
     private static final int MIN_ROUND_INTERVAL_MS = 20;
     private static final int MAX_ROUND_INTERVAL_MS = 1000;
     /** The round interval is this fraction of the outage so far, which bounds both the added delay and the load. */
@@ -219,7 +221,10 @@ final class LeaderTracker {
 
         private void pingNode(NodeInfo node) {
             Ping previous = pings.get(node);
-            if (previous != null && getElapsedMs(previous.sentAtNs()) < PING_TIMEOUT_MS) {
+            // A silent node may be overloaded, and would stay so if thousands of callers kept their ping rate.
+            long timeoutMs = Math.clamp(
+                    getElapsedMs(startedAtNs) / PING_TIMEOUT_DIVISOR, MIN_PING_TIMEOUT_MS, MAX_PING_TIMEOUT_MS);
+            if (previous != null && getElapsedMs(previous.sentAtNs()) < timeoutMs) {
                 return;
             }
             RpcCaller.Exchange exchange = previous != null
