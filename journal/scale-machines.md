@@ -75,3 +75,31 @@ unlikely to help in the main job, because the hottest mailboxes move to another 
 A hot mailbox's first moves across an 80 ms link paused for 250 to 279 ms, and later ones for 85 to 112 ms. Each sender
 needed TCP, TLS and the request itself, three round trips, the first time that it met a destination loop. The source now
 names the destination in its acknowledgements from the start of the move, and the sender connects meanwhile.
+On a fresh cluster at 2,000 messages/s, the longest gap in acknowledgements was then 103 ms. At 50,000 messages/s the
+median pause fell from 537 to 280 ms, but that run also had the destination's warm-up and more time between moves.
+
+## Large clusters
+
+[docs/scaling.md](../docs/scaling.md) has the tables. The median latency stayed between 55 and 65 ms from 30 to 1,000
+machines. The bottlenecks were:
+
+1. **The hottest mailboxes.** They get 2.5% of the whole cluster's traffic. At 1,000 machines, 29 sites had a latency
+   above 3 s during the window, and 28 of them had sent more than 10,000 messages in some second. At 30 machines an
+   earlier build failed from 7,500 messages/s per machine, with a hottest mailbox of 5,600.
+2. **The directory's connections.** The first run on 1,000 machines passed the gate, and then deleted its mailboxes. Every
+   leader reports deletions to all eight directory shards, so each of their machines was dialled by 2,000 nodes. One that
+   we inspected had 5,141 TCP connections, the tunnels' included, sent 33,000 segments/s, and had 11% of its core left for
+   the node. It did not recover, and we lost that run's figures, which were printed only after the deletion. Now they are
+   printed before it, and an unanswered ping is repeated after a quarter of the outage, at most 10 s, instead of 0.5 s.
+   We could not repeat the test. Reconnection still backs off for only 0.1 s, and forwarding directory updates through a
+   few nodes would remove the cause.
+3. **The seeds.** The second run failed during set-up, when a device process got no answer from the three seeds for 15 s.
+   For the two reported runs each device process had two nodes of its own site as seeds. They ran on a fresh cluster, with
+   the deletion taken out of the benchmark, beside 200,000 and 400,000 idle mailboxes of the runs before.
+4. **Creation** took 22 to 34 s for 200,000 mailboxes. We did not profile it.
+
+Unexplained: 15% of one site's outputs stalled for 21 s. That is close to the handshake timeout of 20 s, but the stall
+also ended when the load did, so a missed wake-up is possible too.
+
+About 1% of the nodes logged that their move warm-up timed out at the start. Sixty node processes on 16 cores of one
+busy machine were exact at 20,000 messages/s with a crash, in 11.6 GiB.
