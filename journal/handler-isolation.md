@@ -44,3 +44,12 @@ failed as out of memory. It now ignores those pauses.
   slows the repair by the same factor.
 - A low allocation limit for code that has run out of memory once would fail correct runs of that code.
 - Allocation on thousands of mailboxes needs a separate heap, and so a process for long runs. That is not built.
+
+## A false out-of-memory failure
+
+A run that made only garbage was sometimes stopped for retaining over 200 MiB. Its baseline was the usage after the latest
+collection, so whatever was allocated between that collection and the run, and survived the next one, was charged to it. A
+test that allocates a large array just before the run reproduced it. Adding the old generation's usage to the baseline
+fixed that test, but not the likely original case: dead young objects that a dead old array still refers to. The baseline
+is now the whole usage at the start of the run. Growth that other threads cause *during* a run can still be charged to it,
+if the run itself has allocated as much.

@@ -64,6 +64,19 @@ class RunLimitTest {
     }
 
     @Test
+    void memoryAllocatedBeforeARunDoesNotCountAsItsGrowth() {
+        String source =
+                "{ onMessage({ body }, ctx) { for (let i = 0; i < body; i++) ctx.briefcase.last = new Uint8Array(1e5); } }";
+        try (TestGroup group = new TestGroup(Fixtures.defineGroup(source, Map.of(), 60_000))) {
+            group.commit(1);
+            System.gc();
+            byte[] earlierAllocation = new byte[200 << 20];
+            assertThat(group.handle(20_000)).isInstanceOf(TaskResult.Committed.class);
+            assertThat(earlierAllocation).hasSize(200 << 20);
+        }
+    }
+
+    @Test
     void preemptiveWorkerStopsALongRunAndDefersTheRest() {
         HandlerWorker worker = Fixtures.ENGINE.openWorker(true);
         GroupDefinition definition = Fixtures.defineGroup("{ onAttach() { for (;;); } }", Map.of(), Integer.MAX_VALUE);

@@ -26,6 +26,11 @@ final class HeapMeter {
 
     private HeapMeter() {}
 
+    /** Returns the current usage, garbage included. */
+    static long getUsedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
     /**
      * Returns the heap usage after the latest collection. A concurrent cycle cannot collect what is allocated while it runs,
      * so that amount is estimated from {@code allocatedBytesPerMs} and left out.

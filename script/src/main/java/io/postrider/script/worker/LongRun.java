@@ -25,7 +25,10 @@ final class LongRun {
     private final long runId;
     private final long threadId;
     private final long startAllocatedBytes;
-    private long minRetainedBytes = HeapMeter.getRetainedBytes(0);
+    // Anything allocated before the run may survive the next collection, so the baseline includes it.
+    private long minUsedBytes = HeapMeter.getUsedBytes();
+    private final long startRetainedBytes = HeapMeter.getRetainedBytes(0);
+    private long minRetainedBytes = startRetainedBytes;
     private long lastCpuNs;
     private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
     private long allocatedBytes;
@@ -99,8 +102,12 @@ final class LongRun {
         }
         long retainedBytes =
                 HeapMeter.getRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
-        minRetainedBytes = Math.min(minRetainedBytes, HeapMeter.getRetainedBytes(0));
-        growthBytes = Math.min(allocatedBytes, retainedBytes - minRetainedBytes);
+        long usedAfterCollectionBytes = HeapMeter.getRetainedBytes(0);
+        if (usedAfterCollectionBytes != startRetainedBytes) {
+            minRetainedBytes = Math.min(minRetainedBytes, usedAfterCollectionBytes);
+            minUsedBytes = Math.min(minUsedBytes, usedAfterCollectionBytes);
+        }
+        growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
         return growthBytes <= limitBytes
                 ? null
                 : "run is out of memory: it retained " + (growthBytes >> 20)
