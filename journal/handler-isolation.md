@@ -47,9 +47,11 @@ failed as out of memory. It now ignores those pauses.
 
 ## A false out-of-memory failure
 
-A run that made only garbage was sometimes stopped for retaining over 200 MiB. Its baseline was the usage after the latest
-collection, so whatever was allocated between that collection and the run, and survived the next one, was charged to it. A
-test that allocates a large array just before the run reproduced it. Adding the old generation's usage to the baseline
-fixed that test, but not the likely original case: dead young objects that a dead old array still refers to. The baseline
-is now the whole usage at the start of the run. Growth that other threads cause *during* a run can still be charged to it,
-if the run itself has allocated as much.
+A run that made only garbage was sometimes stopped for retaining about 200 MiB. The first guess was the baseline: it was the
+usage after the latest collection, so memory allocated between that collection and the run was charged to the run. A test
+reproduced that, and the baseline is now the whole usage at the start. But 3 of 16 test JVMs still failed.
+
+The collector's log gave the real cause. A run "retained" 197 MiB just as a collection lowered the usage from 237 to
+40 MiB. The watchdog read the current value and then the baseline, and the collection fell between the two readings. It now
+reads the baseline first. Growth that other threads cause during a run can still be charged to it, if the run itself has
+allocated as much.

@@ -100,13 +100,14 @@ final class LongRun {
         if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {
             return null;
         }
-        long retainedBytes =
-                HeapMeter.getRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
+        // The baseline is read first, because a collection between the two readings must not look like growth.
         long usedAfterCollectionBytes = HeapMeter.getRetainedBytes(0);
         if (usedAfterCollectionBytes != startRetainedBytes) {
             minRetainedBytes = Math.min(minRetainedBytes, usedAfterCollectionBytes);
             minUsedBytes = Math.min(minUsedBytes, usedAfterCollectionBytes);
         }
+        long retainedBytes =
+                HeapMeter.getRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
         growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
         return growthBytes <= limitBytes
                 ? null
