@@ -171,7 +171,8 @@ final class Registration {
                             agent,
                             agent.getRouter(),
                             plan,
-                            node -> config.failureDomain().isIndependent(node, voters))
+                            node -> !plan.leavingIds().contains(node.id())
+                                    && config.failureDomain().isIndependent(node, voters))
                     .findAnyNode(preferred, follower -> {
                         if (follower == null) {
                             scheduleEstablishmentCheck(plan.getShardId());

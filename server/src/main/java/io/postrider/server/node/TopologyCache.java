@@ -2,6 +2,7 @@ package io.postrider.server.node;
 
 import io.postrider.core.catalog.CatalogShard;
 import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
@@ -135,7 +136,7 @@ final class TopologyCache {
     private void fetchFromMirror(Runnable onDone) {
         Assignment assignment = agent.getRegistration().getAssignment();
         List<NodeInfo> mirrors = assignment == null
-                ? agent.getConfig().seeds()
+                ? listInitialMirrors()
                 : assignment.systemShards().stream()
                         .flatMap(shard -> shard.voters().stream())
                         .toList();
@@ -150,6 +151,16 @@ final class TopologyCache {
                             onResponse(response);
                             onDone.run();
                         });
+    }
+
+    /** The other seeds may all have left the cluster. */
+    private List<NodeInfo> listInitialMirrors() {
+        ClusterContact contact = agent.getDiscovery().getContact();
+        List<NodeInfo> mirrors = new ArrayList<>(agent.getConfig().seeds());
+        if (contact != null) {
+            mirrors.addAll(contact.catalog().voters());
+        }
+        return mirrors;
     }
 
     private void onResponse(Response response) {

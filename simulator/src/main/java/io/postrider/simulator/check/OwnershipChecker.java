@@ -70,6 +70,9 @@ final class OwnershipChecker extends Checker {
             if (mailbox.phase == MailboxHistory.Phase.DEPARTED) {
                 return mailbox + " left shard " + mailbox.shardId + " and has no owner";
             }
+            if (mailbox.phase == MailboxHistory.Phase.SERVED && mailbox.state.deleting) {
+                return "the deletion of " + mailbox + " has not finished";
+            }
             if (mailbox.phase == MailboxHistory.Phase.SERVED && !mailbox.state.moves.isEmpty()) {
                 return mailbox + " has not finished " + mailbox.state.moves;
             }
