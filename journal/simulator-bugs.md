@@ -16,9 +16,16 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 10 | 88090 | A shard on a slow link never caught up. | The leader logged every retransmission of a batch that was still pending, faster than the link could replicate. | It ignores those retransmissions. |
 | 11 | 95392 | A sender advanced by a few messages every 2 s. | Its backoff after `BACKLOG_FULL` kept growing although each attempt was accepted in part. | Progress restarts the backoff. |
 | 12 | 97169 | `recover` never started. | The catalog lost its quorum before any surviving node had the topology. | A node without one reads its own catalog replica. |
+| 13 | 60872 | A new node's shard never started, and a drain never ended. | Its owner kept choosing a draining follower, which the catalog refuses. | Leaving nodes are no candidates. |
+| 14 | 61382 | `recover` never started. | The only seed left had an empty disk, and asked only seeds for the topology. | It also asks the catalog's voters. |
 
-Bugs 9 to 12 each occurred once in more than 80,000 seeds. Each fix was applied alone to the failing commit, and the seed
+Bugs 9 to 14 each occurred once in more than 80,000 seeds. Each fix was applied alone to the failing commit, and the seed
 then passed. They have no scripted test yet.
+
+**Open:** seed 96157 at `a65749c`. One voter had lost its disk, and another was recovering from a reboot and thus silent.
+The leader appended the removal of the recovering one. That entry cannot commit without the lost voter, and no replica can
+be elected, even after `recover --trust-disks`. Why the lost voter counted as responsive is not confirmed; a late copy of
+one of its responses would do that. A likely fix is to confirm leadership with the remaining voters just before a removal.
 
 Two more came from writing down the fault model, before the first run:
 

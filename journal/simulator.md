@@ -59,6 +59,7 @@ Each was an error in a checker, which was corrected and not loosened beyond the 
 - A create whose target is down succeeds if another call has reserved the name, just before that mailbox is installed.
 - The first group of a mailbox may start before retained events that are not messages.
 - A loss counted as repaired while a dead learner was still a member. A reboot then rightly waits for `recover`.
+- The final comparison with the directory began while a deletion was still finishing.
 
 ## Duplicates and the outcome "not applied"
 
