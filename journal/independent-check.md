@@ -28,10 +28,15 @@ handlers requested more.
 | 3 | 3 local processes | Old, empty and corrupt disk, SIGTERM, join and drain | 269,680 | 531 | 0 |
 | 4 | 6 local processes | 4 pauses, 1 kill, 1 old disk | 300,419 | 879 | 2 (the first finding) |
 | 5, at a999c10 | 4 local processes | 51 pauses and kills | 590,972 | 4,062 | 0 |
+| 6, at b3d891a | 5 machines | The full schedule | 5,773,895 | 2,613 | 0 |
+| 7, at b3d891a | 3 four-core machines with 2 nodes each | Disks capped at 1,000 IOPS; 3 power losses of all; a pause overlapping a power loss; one cut link; all disks full; an empty disk | 4,709,607 | 3,720 | 0 |
+| 8, at 4ab3a80 | 5 machines | The full schedule | 5,621,115 | 2,949 | 0 |
 
 The full schedule has 14 faults in 395 s: SIGKILL, a pause, an isolated machine, a one-way partition in each direction, a
 2:3 partition, power loss of one machine, 5% packet loss with duplication and reordering, clock jumps of +25 s and -25 s,
-a full disk, power loss of all machines, and two seeds destroyed and replaced in turn.
+a full disk, power loss of all machines, and two seeds destroyed and replaced in turn. A power loss killed the
+processes and discarded unsynced writes, without a reboot. Run 8 also had 129 sender instances, 15,721 reads, 565 live
+replacements and 895 recreations. Its longest call took 21 s. `verification/README.md` lists what is not checked.
 
 ## Findings
 
