@@ -1,6 +1,7 @@
 package io.postrider.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -132,11 +133,12 @@ public final class TransportLoop implements EventLoop, Network {
 
     /** Moves an unregistered channel to this loop and then runs {@code initializer} there, before any read. */
     public void registerChannel(Channel channel, Runnable initializer) {
-        executor.register(channel).addListener(result -> {
+        // A listener that is added after the registration runs as a later task, when the channel may be closed already.
+        executor.register(new DefaultChannelPromise(channel, executor).addListener(result -> {
             if (result.isSuccess()) {
                 runTask(initializer);
             }
-        });
+        }));
     }
 
     Transport getTransport() {

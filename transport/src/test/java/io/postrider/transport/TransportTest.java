@@ -4,6 +4,9 @@ import static io.postrider.transport.TestEndpoint.encodeText;
 import static io.postrider.transport.TestEndpoint.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.LittleEndian;
@@ -22,6 +25,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +72,36 @@ class TransportTest {
             assertThat(Arrays.mismatch(response.content(), content)).isEqualTo(-1);
             assertThat(response.sender()).isSameAs(peer);
         }
+    }
+
+    /** An initializer that runs later can find the channel closed and its pipeline empty. */
+    @Test
+    void initializesAChannelBeforeItsFirstEvent() throws Exception {
+        BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        Channel channel = Sockets.createChannel();
+        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRegistered(ChannelHandlerContext context) {
+                events.add("registered");
+            }
+        });
+        TransportLoop loop = server.transport.getLoop(0);
+        loop.execute(() -> loop.registerChannel(channel, () -> events.add("initialized")));
+        assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("initialized", "registered");
+    }
+
+    @Test
+    void survivesConnectionsThatAreResetWhileTheyChangeLoops() throws Exception {
+        for (int delayMicros = 0; delayMicros < 600; delayMicros++) {
+            try (Socket socket = openSocket(Preamble.VERSION)) {
+                socket.setSoLinger(true, 0);
+                LockSupport.parkNanos(delayMicros * 1000L);
+            }
+        }
+        TestEndpoint client = addEndpoint(new TestEndpoint(CLUSTER));
+        client.sendFrame(server.info, 0, FrameType.REQUEST, encodeText("a"));
+        takeNext(client.frames);
+        assertThat(server.failures).isEmpty();
     }
 
     @Test
