@@ -4,6 +4,8 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The cores and memory that one node may use, from which its JVM options and thread counts follow. */
 public record MachineShare(double coreCount, long memoryBytes) {
@@ -15,11 +17,14 @@ public record MachineShare(double coreCount, long memoryBytes) {
     /** Page faults on untouched heap triple the pauses on a virtual machine. With fewer cores, start-up time matters more. */
     private static final int MIN_PRE_TOUCH_CORE_COUNT = 4;
 
-    private static final long MAX_PRE_TOUCH_BYTES = 1280L << 20;
+    private static final int PRE_TOUCH_ARRAY_BYTES = (64 << 20) - 64;
 
-    /** Most survivors are long-lived mailbox state, so they are copied only once. See journal/garbage-collection.md. */
+    /**
+     * Most survivors are long-lived mailbox state, so they are copied only once. The low time ratio keeps G1 from expanding
+     * the heap after slow pauses, because untouched memory makes the next ones slower. See journal/garbage-collection.md.
+     */
     private static final List<String> G1_OPTIONS =
-            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=0");
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=0", "-XX:GCTimeRatio=2");
 
     /**
      * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
@@ -41,13 +46,19 @@ public record MachineShare(double coreCount, long memoryBytes) {
     }
 
     /**
-     * Touches the regions into which G1 will promote objects, by allocating one large array. {@code -XX:+AlwaysPreTouch}
+     * Touches the initial heap by filling it with arrays. {@code -XX:+AlwaysPreTouch}
      * would also touch each later expansion of the heap, in a pause longer than an election timeout.
      */
     static void preTouchHeap() {
         Runtime runtime = Runtime.getRuntime();
         if (runtime.availableProcessors() >= MIN_PRE_TOUCH_CORE_COUNT) {
-            byte[] _ = new byte[(int) Math.min(runtime.totalMemory() * 2 / 5, MAX_PRE_TOUCH_BYTES)];
+            List<byte[]> arrays = LongStream.range(0, runtime.freeMemory() * 9 / 10 / PRE_TOUCH_ARRAY_BYTES)
+                    .parallel()
+                    .mapToObj(_ -> new byte[PRE_TOUCH_ARRAY_BYTES])
+                    .collect(Collectors.toCollection(ArrayList::new));
+            arrays.clear();
+            // Frees the arrays, and reverts any expansion that they caused.
+            System.gc();
         }
     }
 
