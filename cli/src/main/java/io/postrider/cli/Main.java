@@ -14,11 +14,14 @@ import io.postrider.cli.command.StatusCommand;
 import io.postrider.cli.command.TailCommand;
 import io.postrider.cli.console.ConsoleCommand;
 import io.postrider.cli.demo.DemoCommand;
+import io.postrider.transport.FileErrors;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystemException;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -67,7 +70,8 @@ public final class Main {
                 .setParameterExceptionHandler((exception, arguments) -> {
                     CommandLine command = exception.getCommandLine();
                     String name = command.getCommandSpec().qualifiedName();
-                    command.getErr().println("postrider: " + exception.getMessage() + " (see '" + name + " --help')");
+                    command.getErr()
+                            .println("postrider: " + describeUsageError(exception) + " (see '" + name + " --help')");
                     return ExitCode.USAGE;
                 })
                 .setExecutionExceptionHandler((exception, command, parseResult) -> {
@@ -84,6 +88,12 @@ public final class Main {
         return new PrintWriter(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
     }
 
+    private static String describeUsageError(CommandLine.ParameterException exception) {
+        String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
+        Set<String> commandNames = exception.getCommandLine().getSubcommands().keySet();
+        return commandNames.isEmpty() ? message : message + "; expected one of " + String.join(", ", commandNames);
+    }
+
     private static String describeFailure(Throwable failure) {
         Throwable cause = failure.getCause();
         boolean wrapper = failure instanceof CompletionException
@@ -92,8 +102,8 @@ public final class Main {
         if (wrapper && cause != null) {
             return describeFailure(cause);
         }
-        // The message of a FileSystemException is often only the path.
-        String message = failure.getMessage();
-        return message == null || failure instanceof FileSystemException ? failure.toString() : message;
+        return failure instanceof IOException fileFailure
+                ? FileErrors.describeFailure(fileFailure)
+                : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     }
 }

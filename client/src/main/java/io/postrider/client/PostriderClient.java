@@ -14,10 +14,10 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
+import io.postrider.transport.FileErrors;
 import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,7 +112,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         try {
             return createGroup(name, language, Files.readAllBytes(jarOrSource), className, params);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + jarOrSource + ": " + exception, exception);
+            throw FileErrors.createReadError(jarOrSource, exception);
         }
     }
 

@@ -46,6 +46,7 @@ class BriefcaseTest {
             return [1, , undefined]                        | b.length === 3 && !(1 in b) && 2 in b
             return new Array(3)                            | b.length === 3 && Object.keys(b).length === 0
             return [-0, NaN, 1 / 0, 2 ** 53, 1]            | Object.is(b[0], -0) && b[1] !== b[1] && b[2] > 1e308 && b[3] === 2 ** 53
+            return /(?<x>a)(?<y>b)?/.exec('a').groups      | b.x === 'a' && 'y' in b && Object.getPrototypeOf(b) === null
             return Object.create(null)                     | Object.getPrototypeOf(b) === null
             return { ['__proto__']: 1 }                    | Object.keys(b)[0] === '__proto__' && b instanceof Object
             const a = [1]; return { a, m: new Map([[a, a]]) } | b.m.get(b.a) === b.a

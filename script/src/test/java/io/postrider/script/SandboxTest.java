@@ -134,6 +134,7 @@ class SandboxTest {
             helper() { helper(); }                             | line 2: free variable 'helper'
             helper: function () { helper(); }                  | line 2: free variable 'helper'
             onMessage() { console.log(1); }                    | use ctx.log
+            onMessage() { sendMessage('a', 1); }               | use ctx.send
             onMessage: () => this.limit                        | line 2: 'this' is the definition only in a method
             onMessage() { let 1; }                             | line 2: SyntaxError
             async onMessage() {}                               | line 2: function 'onMessage' is async

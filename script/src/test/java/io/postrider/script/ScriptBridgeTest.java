@@ -94,6 +94,14 @@ class ScriptBridgeTest {
     }
 
     @Test
+    void encodesAnElementThatDefinePropertyCreated() {
+        Value array = evaluate("Object.defineProperty([1, 2], 1, { value: 7, writable: false })");
+        assertThat(BRIDGE.encode(array)).isEqualTo(Values.encode(List.of(1, 7)));
+        assertThatThrownBy(() -> BRIDGE.encode(evaluate("Object.defineProperty([1], 0, { get: () => 7 })")))
+                .hasMessageContaining("[0]: it is an accessor property");
+    }
+
+    @Test
     void decodedValuesAreOrdinaryJavaScriptValues() {
         Value values = BRIDGE.decodeAll(List.of(
                 Slice.of(Values.encode(Map.of("é", List.of(1, 2.5)))), Slice.of(Values.encode("€"))));

@@ -6,10 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -36,10 +34,8 @@ public final class JsonFiles {
             return MAPPER.treeToValue(tree, type);
         } catch (JsonProcessingException exception) {
             throw new IllegalArgumentException(path + " is invalid: " + exception.getOriginalMessage(), exception);
-        } catch (NoSuchFileException exception) {
-            throw new UncheckedIOException(path + " does not exist", exception);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + path + ": " + exception, exception);
+            throw FileErrors.createReadError(path, exception);
         }
     }
 
@@ -62,7 +58,7 @@ public final class JsonFiles {
                 channel.force(true);
             }
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + path + ": " + exception, exception);
+            throw FileErrors.createWriteError(path, exception);
         }
     }
 }

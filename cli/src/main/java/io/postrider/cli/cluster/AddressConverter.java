@@ -9,7 +9,12 @@ final class AddressConverter implements ITypeConverter<String> {
     @Override
     public String convert(String text) {
         try {
-            Addresses.parseAddress(text.strip(), Addresses.DEFAULT_PORT);
+            if (Addresses.parseAddress(text.strip(), Addresses.DEFAULT_PORT)
+                    .getHostString()
+                    .matches(".*[/@;\\s].*")) {
+                throw new IllegalArgumentException("address '" + text
+                        + "' is not one HOST or HOST:PORT; omit the URL scheme and separate addresses with commas");
+            }
             return text.strip();
         } catch (IllegalArgumentException exception) {
             throw new TypeConversionException(exception.getMessage());

@@ -3,7 +3,9 @@ package io.postrider.cli.io;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.transport.ClusterFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +22,24 @@ public final class ClusterConnection implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
 
+    private @Nullable Path file;
+    private @Nullable CompletableFuture<PostriderClient> client;
+
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
             defaultValue = "${env:POSTRIDER_CLUSTER}",
             description = "The file with addresses and credentials (default: POSTRIDER_CLUSTER).")
-    private @Nullable Path file;
-
-    private @Nullable CompletableFuture<PostriderClient> client;
+    void setFile(@Nullable Path path) {
+        // An exported variable without a value is the empty path.
+        file = path == null || path.toString().isEmpty() ? null : path;
+        if (file != null && Files.isDirectory(file)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--cluster " + file + " is a directory; expected a file such as "
+                            + ClusterFile.getRoleFile(file, Role.OPERATOR));
+        }
+    }
 
     public Output getOutput() {
         return Output.of(spec);

@@ -1,11 +1,11 @@
 package io.postrider.cli.io;
 
 import io.postrider.script.resource.TextResources;
+import io.postrider.transport.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Reads and writes users' UTF-8 files. Each failure is an {@link UncheckedIOException} that names the path. */
@@ -18,10 +18,8 @@ public final class TextFiles {
             return removeByteOrderMark(Files.readString(path)).replaceAll("\r\n?", "\n");
         } catch (CharacterCodingException exception) {
             throw new UncheckedIOException(path + " is not valid UTF-8; save it with that encoding", exception);
-        } catch (NoSuchFileException exception) {
-            throw new UncheckedIOException(path + " does not exist", exception);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + path + ": " + exception, exception);
+            throw FileErrors.createReadError(path, exception);
         }
     }
 
@@ -34,7 +32,7 @@ public final class TextFiles {
             }
             Files.writeString(path, text);
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + path + ": " + exception, exception);
+            throw FileErrors.createWriteError(path, exception);
         }
     }
 

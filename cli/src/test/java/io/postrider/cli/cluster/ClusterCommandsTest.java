@@ -40,6 +40,11 @@ class ClusterCommandsTest {
     @CsvSource({
         "init --output-dir DIRECTORY --seeds a:0, 2, a:0",
         "init --output-dir DIRECTORY --seeds a --limit other=1, 2, unknown limit",
+        "init --output-dir DIRECTORY --seeds http://a:7400, 2, omit the URL scheme",
+        "init --output-dir pom.xml --seeds a, 1, pom.xml is not a directory",
+        "status --cluster src, 2, expected a file such as src/operator.json",
+        "status --cluster=, 2, no cluster is selected",
+        "staus, 2, expected one of demo",
         "init --output-dir DIRECTORY --seeds a --limit maxNameBytes=0, 2, maxNameBytes is 0",
         "cluster start --data-dir DIRECTORY --machines 2, 2, --machines is 2",
         "cluster stop --data-dir DIRECTORY, 1, layout.json does not exist"

@@ -80,7 +80,8 @@ public final class ClusterAdmin {
                     .map(NodeInfo::id)
                     .toList();
             if (nodeIds.isEmpty()) {
-                callback.accept(new Failure(ErrorCode.NO_MATCH, "no node matches the target of the drain"));
+                callback.accept(
+                        new Failure(ErrorCode.NO_MATCH, "no node matches the drain's target " + target.formatLabels()));
             } else {
                 pollDrain(slot, new ClusterRequest.DrainNodes(nodeIds), remainingReplicaListener, callback);
             }

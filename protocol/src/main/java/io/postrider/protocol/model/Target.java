@@ -1,6 +1,9 @@
 package io.postrider.protocol.model;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Where a mailbox should run: any live node that matches all non-null components. */
@@ -20,6 +23,15 @@ public record Target(
 
     public static Target ofNode(String node) {
         return new Target(null, null, node);
+    }
+
+    public String formatLabels() {
+        Map<String, @Nullable String> labels = new LinkedHashMap<>();
+        labels.put("site", site);
+        labels.put("machine", machine);
+        labels.put("node", node);
+        labels.values().removeIf(Objects::isNull);
+        return labels.toString();
     }
 
     public boolean matchesNode(NodeInfo info) {

@@ -15,13 +15,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the data shards whose leader is alive and matches a target.
@@ -239,12 +236,8 @@ public final class TargetResolver {
 
         private void failResolution(String reason) {
             cancel();
-            Map<String, @Nullable String> labels = new LinkedHashMap<>();
-            labels.put("site", target.site());
-            labels.put("machine", target.machine());
-            labels.put("node", target.node());
-            labels.values().removeIf(Objects::isNull);
-            onFailed.accept(new Failure(ErrorCode.NO_LIVE_NODE, "target " + labels + " has no live node: " + reason));
+            onFailed.accept(new Failure(
+                    ErrorCode.NO_LIVE_NODE, "target " + target.formatLabels() + " has no live node: " + reason));
         }
 
         private void cancelSteps() {

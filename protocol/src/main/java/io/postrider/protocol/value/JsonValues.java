@@ -48,8 +48,13 @@ public final class JsonValues {
         try {
             return fromJson(MAPPER.readTree(json));
         } catch (JsonProcessingException exception) {
-            throw new IllegalArgumentException("invalid JSON: " + exception.getOriginalMessage(), exception);
+            throw new IllegalArgumentException(describeSyntaxError(exception.getOriginalMessage()), exception);
         }
+    }
+
+    /** Returns a Jackson error message without the names of Jackson's classes and settings. */
+    public static String describeSyntaxError(@Nullable String jacksonMessage) {
+        return "invalid JSON: " + String.valueOf(jacksonMessage).replaceAll("Source: .*?; | \\(bound as .*|\n", "");
     }
 
     /** Throws {@link IllegalArgumentException} if the content of a type key is invalid. */

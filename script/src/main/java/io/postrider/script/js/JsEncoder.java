@@ -12,7 +12,9 @@ import com.oracle.truffle.js.runtime.builtins.JSDateObject;
 import com.oracle.truffle.js.runtime.builtins.JSDictionary;
 import com.oracle.truffle.js.runtime.builtins.JSMapObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
+import com.oracle.truffle.js.runtime.builtins.JSRegExpGroupsObject;
 import com.oracle.truffle.js.runtime.builtins.JSSetObject;
+import com.oracle.truffle.js.runtime.builtins.JSSlowArray;
 import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
@@ -175,10 +177,12 @@ final class JsEncoder {
         }
         ObjectLayout layout = getLayout(object);
         Object prototype = layout.prototypeGetter().get(object);
-        if (object instanceof JSOrdinaryObject
+        // To a script, match.groups is a plain object. GraalJS computes its values when they are read.
+        boolean isLazy = object instanceof JSRegExpGroupsObject;
+        if ((object instanceof JSOrdinaryObject || isLazy)
                 && (prototype == realm.getObjectPrototype() || prototype == Null.instance)) {
             int position = output.getSize();
-            if (JSDictionary.isJSDictionaryObject(object)) {
+            if (isLazy || JSDictionary.isJSDictionaryObject(object)) {
                 writeDictionary(object, depth);
             } else {
                 writeProperties(object, layout, depth);
@@ -189,7 +193,7 @@ final class JsEncoder {
         } else {
             writeBuiltin(object, prototype, depth);
         }
-        if (mode == Mode.BRIEFCASE && layout.omittedKey() != null) {
+        if (mode == Mode.BRIEFCASE && !isLazy && layout.omittedKey() != null) {
             throw createPropertyError(layout.omittedKey());
         }
         hasFrozenObject |= layout.restricted();
@@ -258,7 +262,7 @@ final class JsEncoder {
         }
     }
 
-    /** Writes an object whose keys are not in its shape. */
+    /** Writes an object whose keys or values are not in its shape. */
     private void writeDictionary(JSObject object, int depth) {
         checkDepth(depth);
         List<String> keys = new ArrayList<>();
@@ -295,6 +299,13 @@ final class JsEncoder {
             try {
                 if (storage.hasElement(array, index)) {
                     writeValue(storage.getElement(array, index), depth);
+                } else if (JSSlowArray.isJSSlowArray(array) && array.hasOwnProperty(index)) {
+                    // Object.defineProperty moves an element out of the array's storage.
+                    PropertyDescriptor element = array.getOwnProperty(Strings.fromLong(index));
+                    if (element.isAccessorDescriptor()) {
+                        throw new InvalidValueException("it is an accessor property");
+                    }
+                    writeValue(element.getValue(), depth);
                 } else {
                     output.writeByte(ValueTag.HOLE);
                 }

@@ -131,9 +131,14 @@ final class SyntaxChecker extends NodeVisitor<LexicalContext> {
                 && !identifier.isInternal()
                 && !identifier.isPrivate()
                 && !isDeclared(name)) {
-            String advice = name.equals("console")
-                    ? "use ctx.log"
-                    : "pass it in params, or make it a member of the definition and use this." + name;
+            String advice = switch (name) {
+                case "console" -> "use ctx.log";
+                case "setTimeout", "setInterval", "sleep" -> "use ctx.setTimer";
+                case "sendMessage" -> "use ctx.send";
+                case "createMailbox", "deleteMailbox", "moveMailbox", "attachGroup", "detachGroup" -> "use ctx." + name;
+                case "ctx" -> "declare it as the handler's last parameter";
+                default -> "pass it in params, or make it a member of the definition and use this." + name;
+            };
             throw createError(identifier, "free variable '" + name + "'; " + advice);
         }
         return false;

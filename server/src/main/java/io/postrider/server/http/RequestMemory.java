@@ -10,6 +10,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.JsonValues;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -77,8 +78,7 @@ final class RequestMemory {
         try {
             return consumer.apply(parser.readTree(body.array(), body.offset(), body.length()));
         } catch (IOException exception) {
-            throw Parameters.createInvalidArgument(
-                    "invalid JSON: " + String.valueOf(exception.getMessage()).replaceAll("Source: .*?; |\n", ""));
+            throw Parameters.createInvalidArgument(JsonValues.describeSyntaxError(exception.getMessage()));
         } finally {
             treeBudget.release((int) treeBytes);
         }

@@ -1,6 +1,7 @@
 package io.postrider.server.process;
 
 import io.postrider.server.node.NodeSettings;
+import io.postrider.transport.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;
@@ -23,7 +24,10 @@ public final class NodeMain {
             node = new NodeProcess(NodeOptions.parseArgument(argument), settings, NodeMain::haltProcess);
         } catch (IOException | UncheckedIOException | IllegalArgumentException | IllegalStateException exception) {
             LOGGER.debug("The node cannot start", exception);
-            System.err.println("postrider: " + (exception instanceof IOException ? exception : exception.getMessage()));
+            System.err.println("postrider: "
+                    + (exception instanceof IOException failure
+                            ? FileErrors.describeFailure(failure)
+                            : exception.getMessage()));
             System.exit(1);
             return;
         }
