@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Implements {@code sendMessage} on the event loop.
  *
- * <p>Each mailbox has a channel of its own unnamed sender. When a message is given up, so is the channel, and the next
+ * <p>Each mailbox has a channel of its own unnamed sender. When a send fails, its channel is closed, and the next
  * message starts another: a sequence number is never used for two different messages.
  */
 final class SingleMessageSender {

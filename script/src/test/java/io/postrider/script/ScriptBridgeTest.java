@@ -46,7 +46,7 @@ class ScriptBridgeTest {
             })""";
 
     @Provide
-    Arbitrary<Object> values() {
+    Arbitrary<Object> generateValues() {
         Arbitrary<String> strings = Arbitraries.oneOf(
                 Arbitraries.strings().withCharRange('\0', '\377').ofMaxLength(200),
                 Arbitraries.strings().withCharRange('\0', '\uffff').ofMaxLength(5));
@@ -77,7 +77,7 @@ class ScriptBridgeTest {
     }
 
     @Property(tries = 2000, seed = "1")
-    void codecsProduceTheSameBytes(@ForAll("values") Object value) {
+    void codecsProduceTheSameBytes(@ForAll("generateValues") Object value) {
         byte[] encoded = Values.encode(value);
         assertThat(BRIDGE.encode(BRIDGE.decode(Slice.of(encoded)))).isEqualTo(encoded);
         assertThat(Values.encode(Values.decode(encoded))).isEqualTo(encoded);
@@ -86,7 +86,7 @@ class ScriptBridgeTest {
     }
 
     @Property(tries = 3000, seed = "1")
-    void decodersAgreeOnCorruptInput(@ForAll("values") Object value, @ForAll long seed) {
+    void decodersAgreeOnCorruptInput(@ForAll("generateValues") Object value, @ForAll long seed) {
         byte[] encoded = Values.encode(value);
         SplittableRandom random = new SplittableRandom(seed);
         encoded[random.nextInt(encoded.length)] = (byte) random.nextInt(random.nextBoolean() ? 20 : 256);

@@ -25,6 +25,6 @@ public sealed interface RunMessage {
     record Finished(SiteRange sites, PhaseRecord record, Verdicts verdicts, List<String> violations)
             implements RunMessage {}
 
-    /** To the coordinator: the process of {@code sites} gave up. */
+    /** To the coordinator: the process of {@code sites} has failed. */
     record Aborted(SiteRange sites, String reason) implements RunMessage {}
 }

@@ -132,7 +132,7 @@ public final class Mailbox {
         return false;
     }
 
-    /** Returns whether {@code operation} attaches a group whose namesake must first finish detaching. */
+    /** Returns whether {@code operation} attaches a group while a group of the same name is still detaching. */
     public boolean isBlockedByDetach(Operation operation) {
         if (operation instanceof Operation.AttachGroups attach && !deleting) {
             for (GroupSpec spec : attach.groups()) {

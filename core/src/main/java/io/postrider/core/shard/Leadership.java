@@ -203,7 +203,7 @@ final class Leadership {
         return call;
     }
 
-    void end() {
+    void endTerm() {
         ended = true;
         List.copyOf(calls).forEach(Call::cancel);
     }

@@ -51,7 +51,7 @@ final class ShardLeader implements ShardListener {
     }
 
     void close() {
-        leadership.end();
+        leadership.endTerm();
         for (Mailbox mailbox : leadership.state.getMailboxes()) {
             mailbox.scheduled = false;
             mailbox.watched = false;

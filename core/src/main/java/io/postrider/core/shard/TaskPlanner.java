@@ -73,7 +73,7 @@ final class TaskPlanner {
         return atStop && settled && !paused ? addLifecycleTask(group) : null;
     }
 
-    /** An attach waits until its namesake has detached, so pausing that group could stop the outbox for ever. */
+    /** An attach waits for the detach of the group with its name, so pausing that group could deadlock. */
     private static boolean mayBlockOutbox(Group group) {
         OutboxEntry control = group.mailbox.outbox == null ? null : group.mailbox.outbox.findReleasedControl();
         return group.isDetaching() && control != null && control.effect() instanceof Effect.AttachGroups;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Closes channels, and gives up when no mailbox responds for a short time: a channel that stays open expires. */
+/** Closes channels, and times out when no mailbox responds for a short time: a channel that stays open expires. */
 public final class ChannelRelease implements Cancellable {
     private static final int PROGRESS_TIMEOUT_MS = 3000;
 

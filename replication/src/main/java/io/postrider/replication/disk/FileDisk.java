@@ -22,15 +22,16 @@ public final class FileDisk implements Disk, Closeable {
 
     /** Creates {@code directory} if it does not exist. */
     public FileDisk(Path directory) throws IOException {
-        createDurably(directory.toAbsolutePath());
+        createDirectories(directory);
         this.directory = directory.toRealPath();
         fileStore = Files.getFileStore(directory);
     }
 
-    private static void createDurably(Path directory) throws IOException {
-        Path parent = directory.getParent();
+    /** Unlike {@link Files#createDirectories}, makes each new name durable. */
+    public static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
-            createDurably(parent);
+            createDirectories(parent);
             Files.createDirectories(directory);
             forceDirectory(parent);
         }

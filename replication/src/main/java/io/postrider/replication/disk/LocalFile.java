@@ -108,9 +108,9 @@ final class LocalFile implements DiskFile {
         return length;
     }
 
-    /** The JDK reports ENOSPC only as localized text, so the free space is checked as well. */
+    /** The JDK reports ENOSPC and EDQUOT only as localized text, so the free space is checked as well. */
     private IOException classifyFailure(IOException exception) throws IOException {
-        boolean isFull = String.valueOf(exception.getMessage()).contains("No space left")
+        boolean isFull = String.valueOf(exception.getMessage()).matches(".*(No space left|quota exceeded).*")
                 || fileStore.getUsableSpace() < BUFFER_BYTES;
         return isFull ? new DiskFullException("no space left for " + path) : exception;
     }

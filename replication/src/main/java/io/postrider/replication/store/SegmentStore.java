@@ -32,7 +32,7 @@ public final class SegmentStore {
     private boolean isCheckingSpace;
     private boolean isReleasing;
 
-    /** Reads the directory, which blocks. Unless the watermark vouches for it, every shard is marked as recovering. */
+    /** Reads the directory, which blocks. Unless the log reaches the watermark, every shard is marked as recovering. */
     public SegmentStore(HostEnvironment environment, Consumer<IOException> onFatalError) throws IOException {
         this.environment = environment;
         logQueue = new DiskQueue(environment.loop(), environment.logExecutor(), onFatalError);

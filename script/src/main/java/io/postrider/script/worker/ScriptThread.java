@@ -87,7 +87,7 @@ public final class ScriptThread extends Thread {
     }
 
     /** Runs on the watchdog's thread at each tick. */
-    void supervise() {
+    void superviseRun() {
         long runId = abandoned ? 0 : monitor.getRunId();
         if (runId == 0 || runId != observedRunId) {
             observedRunId = runId;
@@ -104,7 +104,7 @@ public final class ScriptThread extends Thread {
         }
     }
 
-    /** Gives up on a run that is inside code without safepoints, such as BigInt arithmetic or blocking I/O. */
+    /** Replaces the thread of a run that is inside code without safepoints, such as BigInt arithmetic or blocking I/O. */
     private void abandonRun(long runId, RunStoppedError stop) {
         Job job;
         // A stopped run takes this lock when it ends, so it sees the flag before it can touch the job again.

@@ -98,6 +98,6 @@ public final class Watchdog implements AutoCloseable {
             LockSupport.parkNanos(remainingNs);
         }
         tickCount.incrementAndGet();
-        threads.forEach(ScriptThread::supervise);
+        threads.forEach(ScriptThread::superviseRun);
     }
 }

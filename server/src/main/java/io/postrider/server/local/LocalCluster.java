@@ -1,6 +1,7 @@
 package io.postrider.server.local;
 
 import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.disk.FileDisk;
 import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeOptions;
 import io.postrider.transport.Addresses;
@@ -8,7 +9,6 @@ import io.postrider.transport.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -42,7 +42,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Creates the cluster if necessary, starts the nodes that are down, and returns when the cluster serves. */
     public static LocalCluster start(LocalClusterOptions options) {
         try {
-            Path directory = Files.createDirectories(options.directory).toRealPath();
+            FileDisk.createDirectories(options.directory);
+            Path directory = options.directory.toRealPath();
             try (FileChannel lock =
                     FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 lock.lock();

@@ -47,7 +47,7 @@ final class StateFile<T> {
         startWrite();
     }
 
-    /** Runs {@code onDurable} once {@code value} or a later one is durable. */
+    /** Runs {@code onDurable} once {@code value} or a later one is durable, and never if that write fails. */
     void writeValue(T value, Runnable onDurable) {
         callbacks.add(onDurable);
         writeValue(value);

@@ -24,8 +24,7 @@ final class DataDirectory implements Closeable {
     /** Opens the directory, or creates it for a new node with {@code newLoopCount} loops. */
     DataDirectory(Path path, String clusterId, int newLoopCount) throws IOException {
         this.path = path;
-        // FileDisk creates missing directories durably.
-        new FileDisk(path).close();
+        FileDisk.createDirectories(path);
         lockChannel = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lockChannel.tryLock() == null) {
