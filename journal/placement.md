@@ -21,6 +21,21 @@ no catalog, and a returned node is simply a desired voter that answers again.
 | Promote if no voter has been silent for 2 s | The simulator promoted beside a voter that had just died; an election also resets the silence. The quorum rose to three of four. | Every member must have responded since the learner caught up. |
 | Start any relocation that improves the placement | With another voter dead, the learner could never be promoted, and it blocked the repair for ever. | While a voter is silent, only that voter can be replaced. |
 | Move a replica directly between two nodes of one machine | That machine briefly had two of four voters. The window was thought too short to matter; 2 of 8,000 simulator seeds destroyed the machine in it. | Move through a substitute on a free machine. Without one, the replica stays where it is, and repair never picks a sibling of the lost node. |
+| Remove a silent voter first | The two remaining voters are both needed. If one is lost, the silent voter cannot help when it returns (seed 96157). The simulator hid most cases, because it destroyed machines only in a healthy cluster. | Always promote first. |
+| Move through a substitute, or directly for `drain --node` | With three machines the direct move kept its window, and a replica could not follow the plan. | Joint quorums, below. The detour is deleted. |
 
-One window remains: draining a single node of a machine, with no fourth machine free, still moves directly. Joint consensus
-would close it.
+## Joint quorums
+
+Joint consensus between voters `{A, B, C}` and `{A, B, D}` accepts any three of the four, and also `{A, B}`. So it differs
+from a plain majority of four by one extra quorum, and by the rule that the next change removes `C` or `D`.
+
+| How replicas recognize a joint membership | Verdict |
+|---|---|
+| A new record | It would have to pass through the log, the stored state, queries and the catalog, beside the released one. |
+| The order of the voters, or a flag that released code ignores | A leader on the released code may remove `A` next, and `{A, B}` does not intersect `{C, D}`. |
+| The newest voter shares its failure domain with one other | Chosen. No format changes, and the released code also removes one of those two. |
+
+Four voters in four domains keep the plain majority, which survives any one loss. The price of promoting first is that a
+dead voter stays a member until its successor has caught up, so a reboot in that time needs `recover --trust-disks`.
+Confirming the other voters just before a removal was the first idea. It only narrows the window: a voter can die after
+it answers.

@@ -24,11 +24,13 @@ those. It tolerates one member with lost data at a time.
 | Creation | Every new replica is recovering, unless the caller proves that the shard is younger than the process | A late duplicate of the request, on a disk rolled back to before the replica, votes as if it were new |
 | Deletion | A tombstone keeps the term and the membership, and answers queries | A replica with an old membership cannot find the current members |
 | Whom a voter asks | Every member, learners included, of the committed membership and of every uncommitted one that it hears of | With only the newest membership, an uncommitted removal hides the node that formed the quorum |
-| Whom a learner asks | A quorum of the voters | A replacement would wait for the machine that it replaces |
+| Whom a learner asks | A quorum of the voters, outside its own failure domain | A replacement would wait for the machine that it replaces, or trust a voter that was rolled back with it |
 | Which answer counts | The lowest position of each peer | The latest answer of a busy leader is never reached; the first may name a tail that has vanished |
 | Whose position counts | Only that of voters | A learner may hold an uncommitted tail that no electable replica has |
 | Commit | The quorum includes the leader's own fsync | A leader could commit on a forgotten ack, crash, and then answer without the entry |
 | Commit during a membership change | Nothing commits until the quorum has the membership entry | See below |
+| What a learner receives | No entry of a term before one is committed | It could hold the only newest log and refuse the vote that the holder of its uncommitted promotion needs |
+| A trusted disk | Answers of peers that have been silent for 3 s are dropped | The replica waits for the uncommitted tail of a lost leader |
 | Forced recovery | It starts a new epoch. Messages of other epochs are dropped, and their replicas are reset. | A returning replica has applied entries that the survivor has overwritten |
 
 The same query spreads committed memberships. It creates the replica on a new member and deletes it on a removed one,

@@ -8,7 +8,7 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 2 | 102 | A shard had no leader for good after one machine was lost and one process was killed. | A learner reported the end of its recovery before that was durable. It was promoted beside a dead voter, restarted as recovering, and waited for that voter. | The report waits for the disk and the watermark. |
 | 3 | 107, 106, 526 (0.4%) | A shard kept four voters, one of them dead, and was never repaired. | A replica was moving between two nodes of one machine. The choice of the surplus voter counted the dead node's machine as a failure domain. | See 5. |
 | 4 | 909, 1629, 175 | A learner that could not be promoted blocked the repair of a dead voter. | The same kind of relocation had started while a voter was silent. | See 5. Relocation no longer blocks repair. |
-| 5 | 6723, 6524 (2 in 8,000) | The loss of one machine ended a shard's quorum for good (P4). | During a relocation within a machine, that machine held two of four voters. No single-step membership change is safe there. | Such a move goes through another machine, or does not happen. Only draining one node, with no other machine free, still has this window. |
+| 5 | 6723, 6524 (2 in 8,000) | The loss of one machine ended a shard's quorum for good (P4). | During a relocation within a machine, that machine held two of four voters. No single-step membership change is safe there. | Such a move goes through another machine, or does not happen. Joint quorums replaced this later; see [placement](placement.md). |
 | 6 | 912, 1396 | A handler's send became a dead letter although its destination existed (P5). | An outbox channel that had accepted nothing expired while a full backlog refused its first message. | If the destination's mailbox id still exists, the route opens a new channel. |
 | 7 | 4093, 5814, 8207 (3 in 8,000) | An outbox never drained. | Its first effect attached a group whose namesake was detaching, and that group was paused at the outbox limit. | A detaching group is not paused while an attach is the outbox's next effect. |
 | 8 | 2093 (1 in 8,000) | One `ctx.createMailbox` created its mailbox twice (P3). | The mailbox was deleted between the effect and its repetition by a new leader. | The directory remembers the effect's request id. |
@@ -18,14 +18,11 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 12 | 97169 | `recover` never started. | The catalog lost its quorum before any surviving node had the topology. | A node without one reads its own catalog replica. |
 | 13 | 60872 | A new node's shard never started, and a drain never ended. | Its owner kept choosing a draining follower, which the catalog refuses. | Leaving nodes are no candidates. |
 | 14 | 61382 | `recover` never started. | The only seed left had an empty disk, and asked only seeds for the topology. | It also asks the catalog's voters. |
+| 15 | 96157 | One disk was lost and another machine rebooted. The leader appended the removal of the rebooted voter, and no replica could be elected, even after `recover --trust-disks`. | A late duplicate of a response made the lost voter look alive 2.7 s after its death. But any removal that leaves two voters has this risk. | A voter is removed only after its successor votes. Duplicates no longer count as responses. |
+| 16 | 87, 335, 487 (0.5%, once machines could be destroyed during other faults) | `recover --trust-disks` did not revive a shard. | The rebooted replica had an answer from the leader before that was lost, and kept waiting for its uncommitted entries. | Trusting a disk drops the answers of silent peers. |
 
 Bugs 9 to 14 each occurred once in more than 80,000 seeds. Each fix was applied alone to the failing commit, and the seed
 then passed. They have no scripted test yet.
-
-**Open:** seed 96157 at `a65749c`. One voter had lost its disk, and another was recovering from a reboot and thus silent.
-The leader appended the removal of the recovering one. That entry cannot commit without the lost voter, and no replica can
-be elected, even after `recover --trust-disks`. Why the lost voter counted as responsive is not confirmed; a late copy of
-one of its responses would do that. A likely fix is to confirm leadership with the remaining voters just before a removal.
 
 Two more came from writing down the fault model, before the first run:
 

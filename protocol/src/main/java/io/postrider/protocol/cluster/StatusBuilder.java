@@ -168,8 +168,19 @@ final class StatusBuilder {
             }
         }
         int liveCount = leader.voterIds().size() - causes.size();
+        leader.silentIds().stream()
+                .filter(nodeId -> !leader.voterIds().contains(nodeId))
+                .forEach(nodeId -> causes.add("the learner " + describeNode(nodeId) + " does not answer the leader"));
         if (liveCount >= Membership.REPLICA_COUNT) {
-            return null;
+            // A voter that reboots waits for every member, so the repair is unfinished while one is silent.
+            return leader.silentIds().isEmpty()
+                    ? null
+                    : new DegradedShard(
+                            leader.shardId(),
+                            true,
+                            liveCount,
+                            describeShard(leader.shardId()) + " has not yet removed a member: "
+                                    + String.join("; ", causes));
         }
         if (leader.voterIds().size() < Membership.REPLICA_COUNT) {
             causes.add("a removed replica is not yet replaced");

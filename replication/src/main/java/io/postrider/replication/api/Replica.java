@@ -31,7 +31,7 @@ public interface Replica extends ReplicatedLog {
 
     /**
      * Removes a voter or learner, whose node deletes the replica when it finds out. Also refuses to remove the leader,
-     * or a voter without which the responsive voters are no quorum.
+     * a voter without which the responsive voters are no quorum, or one of the two that stay in a joint membership.
      */
     boolean removeMember(long nodeId);
 

@@ -13,7 +13,9 @@ import io.postrider.replication.store.RecordType;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.wire.Message;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader's callers may ask of it during one term: proposals, membership changes and a leadership transfer. */
@@ -100,15 +102,17 @@ final class Proposer {
 
     boolean removeMember(long nodeId) {
         Membership remaining = Memberships.removeMember(log.getCommittedMembership(), nodeId);
-        int responsiveVoterCount = 1;
+        Set<Long> responsiveIds = new HashSet<>(List.of(context.getNodeId()));
         for (FollowerHealth follower : consensus.listFollowers()) {
-            if (follower.isResponsive()
-                    && Memberships.isVoter(remaining, follower.getNode().id())) {
-                responsiveVoterCount++;
+            if (follower.isResponsive()) {
+                responsiveIds.add(follower.getNode().id());
             }
         }
+        List<NodeInfo> jointQuorum =
+                Memberships.listJointQuorum(log.getCommittedMembership(), context.getFailureDomain());
         return findFollower(nodeId) != null
-                && responsiveVoterCount >= Memberships.getQuorumSize(remaining)
+                && Memberships.findNode(jointQuorum, nodeId) == null
+                && Memberships.isQuorum(remaining, context.getFailureDomain(), responsiveIds)
                 && changeMembership(remaining);
     }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The restart rule. A replica whose disk may be older than its promises asks its peers for their term and log position.
@@ -22,10 +23,13 @@ import java.util.TreeSet;
  * lowest position ends the wait for an uncommitted tail that has vanished, and does not chase a busy leader.
  */
 final class Recovery {
+    private static final int ANSWER_TIMEOUT_MS = 3000;
+
     private final ReplicaContext context;
     private final ShardLog log;
     private final long nonce;
     private final Map<Long, Message.StateResponse> answers = new TreeMap<>();
+    private final Map<Long, Long> lastAnswerNanos = new TreeMap<>();
     private long highestTerm;
     private boolean isDiskTrusted;
 
@@ -48,13 +52,20 @@ final class Recovery {
     void onResponse(long nodeId, Message.StateResponse response) {
         if (response.nonce() == nonce) {
             highestTerm = Math.max(highestTerm, response.term());
+            lastAnswerNanos.put(nodeId, context.getLoop().getNanoTime());
             answers.merge(nodeId, response, (first, second) -> first.last().isAtLeast(second.last()) ? second : first);
         }
     }
 
-    /** Stops waiting for the peers that have not answered. */
+    /** Stops waiting for the silent peers, and for the entries that they reported, which no other replica may have. */
     void trustDisk() {
         isDiskTrusted = true;
+        long nowNanos = context.getLoop().getNanoTime();
+        lastAnswerNanos.forEach((nodeId, answerNanos) -> {
+            if (nowNanos - answerNanos > TimeUnit.MILLISECONDS.toNanos(ANSWER_TIMEOUT_MS)) {
+                answers.remove(nodeId);
+            }
+        });
     }
 
     long getHighestTerm() {
@@ -97,15 +108,19 @@ final class Recovery {
 
     /**
      * A voter asks every member, because any of them may have formed a quorum with it alone, if need be in a membership
-     * that the others have not seen. A learner cannot have become a voter unnoticed by a quorum of the voters.
+     * that the others have not seen. A learner cannot have become a voter unnoticed by a quorum of the voters, but a
+     * voter in its own failure domain may have been rolled back with it.
      */
     private Set<String> listMissingNodes() {
         Set<String> names = new TreeSet<>();
         for (Membership membership : listMemberships()) {
             boolean isVoter = Memberships.isVoter(membership, context.getNodeId());
+            boolean isReplacement = !isVoter && membership.voters().size() == Membership.REPLICA_COUNT;
             List<String> missing = (isVoter ? Memberships.listMembers(membership) : membership.voters())
                     .stream()
-                            .filter(node -> node.id() != context.getNodeId() && !answers.containsKey(node.id()))
+                            .filter(node -> node.id() != context.getNodeId())
+                            .filter(node ->
+                                    !answers.containsKey(node.id()) || (isReplacement && isInOwnFailureDomain(node)))
                             .map(NodeInfo::getName)
                             .toList();
             if (isVoter || membership.voters().size() - missing.size() < Memberships.getQuorumSize(membership)) {
@@ -113,6 +128,10 @@ final class Recovery {
             }
         }
         return names;
+    }
+
+    private boolean isInOwnFailureDomain(NodeInfo node) {
+        return context.getFailureDomain().isShared(node, context.environment().node());
     }
 
     /** Returns every membership that may be in effect somewhere. */

@@ -103,7 +103,7 @@ final class CandidateRole {
         Membership membership = log.getEffectiveMembership();
         if (Memberships.isVoter(membership, nodeId)
                 && ballot.grantedNodeIds().add(nodeId)
-                && ballot.grantedNodeIds().size() >= Memberships.getQuorumSize(membership)) {
+                && Memberships.isQuorum(membership, context.getFailureDomain(), ballot.grantedNodeIds())) {
             if (ballot == preVote) {
                 startVote();
             } else {

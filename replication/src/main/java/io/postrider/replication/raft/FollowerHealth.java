@@ -40,8 +40,11 @@ public final class FollowerHealth {
         matchIndex = index;
     }
 
-    void onResponse(Message.Health health, long roundTripSampleMs) {
+    void setReported(Message.Health health) {
         reported = health;
+    }
+
+    void onResponse(long roundTripSampleMs) {
         responseNanos = context.getLoop().getNanoTime();
         silentTickCount = 0;
         roundTripMs =

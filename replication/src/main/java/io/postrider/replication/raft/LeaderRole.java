@@ -30,6 +30,9 @@ final class LeaderRole {
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
     private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
     private List<FollowerHealth> followers = List.of();
+    /** The voter that forms a quorum with this leader alone in a joint membership. */
+    private @Nullable Replicator jointPeer;
+
     private long lastSequence;
     private long highestMatchIndex;
 
@@ -65,6 +68,10 @@ final class LeaderRole {
             index = Math.min(index, follower.getMatchIndex());
         }
         return index;
+    }
+
+    boolean hasCommittedInTerm() {
+        return log.getCommitIndex() >= firstIndex;
     }
 
     long allocateSequence() {
@@ -224,7 +231,8 @@ final class LeaderRole {
             }
         }
         Arrays.sort(voterValues, 0, voterCount);
-        return voterValues[voterCount - Memberships.getQuorumSize(log.getEffectiveMembership())];
+        long value = voterValues[voterCount - Memberships.getQuorumSize(log.getEffectiveMembership())];
+        return jointPeer == null ? value : Math.max(value, getValue.applyAsLong(jointPeer));
     }
 
     private @Nullable Replicator findReplicator(long nodeId) {
@@ -250,5 +258,11 @@ final class LeaderRole {
         replicators.clear();
         replicators.addAll(updated);
         followers = updated.stream().map(Replicator::getHealth).toList();
+        List<NodeInfo> jointQuorum =
+                Memberships.listJointQuorum(log.getEffectiveMembership(), context.getFailureDomain());
+        List<Replicator> jointPeers = updated.stream()
+                .filter(replicator -> replicator.getHealth().getNode().isIn(jointQuorum))
+                .toList();
+        jointPeer = jointPeers.size() == 1 ? jointPeers.getFirst() : null;
     }
 }

@@ -1,14 +1,16 @@
 package io.postrider.replication.raft;
 
+import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Queries and single-member changes of a {@link Membership}. Nodes are compared by id. */
 public final class Memberships {
-    /** Three, and a fourth while a live voter is replaced. */
+    /** Three, and a fourth while a voter is replaced. */
     public static final int MAX_VOTER_COUNT = 4;
 
     private static final int EPOCH_SHIFT = 32;
@@ -40,6 +42,33 @@ public final class Memberships {
 
     public static int getQuorumSize(Membership membership) {
         return membership.voters().size() / 2 + 1;
+    }
+
+    /**
+     * Returns the two voters that stay if {@code membership} is joint, and otherwise none.
+     *
+     * <p>Four voters are joint if the newest shares its failure domain with one other, which it replaces. A majority of
+     * four would not survive the loss of that domain. A quorum is instead a majority of the old three voters and of the
+     * new three: any three voters, or the two that stay. The next change must not remove one of those two.
+     */
+    public static List<NodeInfo> listJointQuorum(Membership membership, FailureDomain failureDomain) {
+        List<NodeInfo> voters = membership.voters();
+        if (voters.size() < MAX_VOTER_COUNT) {
+            return List.of();
+        }
+        List<NodeInfo> others = voters.stream()
+                .filter(voter -> !failureDomain.isShared(voter, voters.getLast()))
+                .toList();
+        return others.size() == 2 && !failureDomain.isShared(others.getFirst(), others.getLast()) ? others : List.of();
+    }
+
+    public static boolean isQuorum(Membership membership, FailureDomain failureDomain, Set<Long> nodeIds) {
+        List<NodeInfo> jointQuorum = listJointQuorum(membership, failureDomain);
+        long voterCount = membership.voters().stream()
+                .filter(voter -> nodeIds.contains(voter.id()))
+                .count();
+        return voterCount >= getQuorumSize(membership)
+                || (!jointQuorum.isEmpty() && nodeIds.containsAll(NodeInfo.listIds(jointQuorum)));
     }
 
     /** Returns the number of forced recoveries, which is the upper half of the version. */

@@ -1,5 +1,6 @@
 package io.postrider.replication.raft;
 
+import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
@@ -17,6 +18,10 @@ import java.util.List;
 public record ReplicaContext(HostEnvironment environment, SegmentStore store, FrameBatcher batcher, ShardLog log) {
     public long getNodeId() {
         return environment.node().id();
+    }
+
+    public FailureDomain getFailureDomain() {
+        return environment.failureDomain();
     }
 
     public EventLoop getLoop() {

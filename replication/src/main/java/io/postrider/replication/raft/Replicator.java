@@ -76,8 +76,14 @@ final class Replicator {
     }
 
     void onResponse(Message.AppendResponse response, long roundTripMs) {
-        health.onResponse(response.health(), response.sequence() > confirmedSequence ? roundTripMs : 0);
-        confirmedSequence = Math.max(confirmedSequence, response.sequence());
+        // A late duplicate does not show that the member is alive.
+        if (response.sequence() > confirmedSequence) {
+            confirmedSequence = response.sequence();
+            health.onResponse(roundTripMs);
+        }
+        if (response.sequence() == confirmedSequence) {
+            health.setReported(response.health());
+        }
         if (response.sequence() < minResponseSequence || response.index() > index.getLastIndex()) {
             return;
         }
@@ -104,8 +110,13 @@ final class Replicator {
         isClosed = true;
     }
 
+    /**
+     * A learner gets no entry of a term before a quorum has one. Otherwise its log could be the only newest one, and it
+     * would refuse the vote that a candidate with its uncommitted promotion needs.
+     */
     private boolean canSendEntries() {
         return !isProbing
+                && (leader.hasCommittedInTerm() || health.isVoter())
                 && !isLoading
                 && !isClosed
                 && sentIndex >= index.getBaseIndex()

@@ -1,5 +1,6 @@
 package io.postrider.replication.store;
 
+import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
@@ -33,7 +34,9 @@ final class StoreFixture implements EventLoop, Closeable {
         disk = new FileDisk(directory);
         try {
             store = new SegmentStore(
-                    new HostEnvironment(NODE, this, null, disk, this::execute, this::execute, settings), cause -> {
+                    new HostEnvironment(
+                            NODE, FailureDomain.MACHINE, this, null, disk, this::execute, this::execute, settings),
+                    cause -> {
                         throw new UncheckedIOException(cause);
                     });
         } catch (IOException exception) {

@@ -8,10 +8,7 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * For one term of a shard's leader, moves the membership toward the plan and replaces lost replicas, without the catalog.
  *
- * <p>A voter is removed only after a reachable successor has become a learner. A voter that still responds stays until
- * its successor has caught up and votes.
+ * <p>A voter is removed only after its successor has caught up and votes, even if it is silent. It may return, and the
+ * leader cannot know that the others will survive the change. Every membership thus tolerates the loss of one machine.
  */
 final class MembershipReconciler {
     static final int SILENCE_TIMEOUT_MS = 2000;
@@ -35,14 +32,8 @@ final class MembershipReconciler {
     private final LeadershipTransfer transfer;
     private final Stopwatch lastSearchAge;
 
-    /** Desired nodes that cannot replace a voter of their own failure domain, because no other domain is free. */
-    private final Set<Long> blockedIds = new HashSet<>();
-
     private @Nullable Stopwatch learnerCaughtUpAge;
     private long lastSearchPlanVersion = -1;
-
-    /** The voter that makes room for a desired node of its failure domain, or 0. */
-    private long displacedId;
 
     private boolean isSearching;
     private boolean isStopped;
@@ -86,8 +77,8 @@ final class MembershipReconciler {
         if (plan.getDesiredLeaderId() != config.node().id()) {
             nodeIds.add(plan.getDesiredLeaderId());
         }
-        nodeIds.removeAll(blockedIds);
-        if (membership.version() != plan.membership().version()
+        if (!membership.learners().isEmpty()
+                || membership.version() != plan.membership().version()
                 || membership.voters().size() > Membership.REPLICA_COUNT) {
             nodeIds.add(config.node().id());
         }
@@ -121,18 +112,10 @@ final class MembershipReconciler {
 
     private void advanceLearner(ShardPlan plan, ReplicaStatus status, Follower learner) {
         NodeInfo node = learner.node();
-        NodeInfo sibling = findLiveSibling(node);
-        boolean isUnsafe = sibling != null && !plan.leavingIds().contains(sibling.id());
-        if (isUnsafe || learner.silenceMs() >= LEARNER_TIMEOUT_MS || !isImprovement(plan, status, node)) {
+        if (learner.silenceMs() >= LEARNER_TIMEOUT_MS || !isImprovement(plan, status, node)) {
             removeMember(plan, node);
-            return;
-        }
-        List<NodeInfo> silentNodes = listSilentNodes(status);
-        NodeInfo predecessor = choosePredecessor(plan, status, node);
-        if (predecessor != null && predecessor.isIn(silentNodes) && silentNodes.size() == 1) {
-            removeMember(plan, predecessor);
         } else if (learner.isCaughtUp()) {
-            promoteLearner(plan, status, node, predecessor);
+            promoteLearner(plan, status, node, choosePredecessor(plan, status, node));
         }
     }
 
@@ -140,9 +123,11 @@ final class MembershipReconciler {
         if (learnerCaughtUpAge == null) {
             learnerCaughtUpAge = new Stopwatch(loop.getRouter().getLoop());
         }
-        // A fourth voter raises the quorum, so every member must have responded since the learner caught up.
+        // A fourth voter raises the quorum, so those that stay must have responded since the learner caught up.
         long maxSilenceMs = Math.min(learnerCaughtUpAge.getElapsedMs(), SILENCE_TIMEOUT_MS);
-        if (status.followers().stream().anyMatch(follower -> follower.silenceMs() >= maxSilenceMs)) {
+        if (status.followers().stream()
+                .filter(follower -> predecessor == null || follower.node().id() != predecessor.id())
+                .anyMatch(follower -> follower.silenceMs() >= maxSilenceMs)) {
             return;
         }
         if (predecessor != null && predecessor.id() == config.node().id()) {
@@ -167,7 +152,6 @@ final class MembershipReconciler {
             return;
         }
         List<NodeInfo> voters = replica.getMembership().voters();
-        displacedId = 0;
         boolean needsSubstitute = voters.size() < Membership.REPLICA_COUNT
                 || voters.stream()
                         .anyMatch(voter -> getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0);
@@ -175,42 +159,16 @@ final class MembershipReconciler {
             return;
         }
         isSearching = true;
-        List<NodeInfo> desired = plan.desired().stream()
-                .sorted(Comparator.comparing(node -> blockedIds.contains(node.id())))
-                .toList();
-        if (needsSubstitute) {
-            createSearch(plan, _ -> true).findAnyNode(desired, node -> onCandidate(plan, node));
-        } else {
-            createSearch(plan, _ -> true).findNode(desired, node -> onCandidate(plan, node));
-        }
-    }
-
-    private CandidateSearch createSearch(ShardPlan plan, Predicate<NodeInfo> filter) {
-        return new CandidateSearch(
+        CandidateSearch search = new CandidateSearch(
                 loop.getAgent(),
                 loop.getRouter(),
                 plan,
-                node -> !isStopped && filter.test(node) && isImprovement(plan, replica.getStatus(), node));
-    }
-
-    /** Two of four voters in one failure domain would make its loss fatal, so such a replica moves through another domain. */
-    private void onCandidate(ShardPlan plan, @Nullable NodeInfo candidate) {
-        NodeInfo sibling = candidate == null ? null : findLiveSibling(candidate);
-        if (candidate == null || sibling == null) {
-            finishSearch(plan, candidate);
-            return;
+                node -> !isStopped && isImprovement(plan, replica.getStatus(), node));
+        if (needsSubstitute) {
+            search.findAnyNode(plan.desired(), node -> finishSearch(plan, node));
+        } else {
+            search.findNode(plan.desired(), node -> finishSearch(plan, node));
         }
-        displacedId = sibling.id();
-        List<NodeInfo> intermediates = new ArrayList<>(plan.desired());
-        intermediates.addAll(plan.spares());
-        createSearch(plan, node -> findLiveSibling(node) == null).findNode(intermediates, intermediate -> {
-            if (intermediate == null) {
-                blockedIds.add(candidate.id());
-            }
-            // A drain in a cluster of three failure domains has no other way.
-            boolean isUnavoidable = intermediate == null && plan.leavingIds().contains(sibling.id());
-            finishSearch(plan, isUnavoidable ? candidate : intermediate);
-        });
     }
 
     private void finishSearch(ShardPlan plan, @Nullable NodeInfo node) {
@@ -218,18 +176,8 @@ final class MembershipReconciler {
         lastSearchPlanVersion = plan.version();
         lastSearchAge.restart();
         if (node != null && replica.getMembership().learners().isEmpty() && replica.addLearner(node)) {
-            blockedIds.clear();
             LOGGER.info("Shard {}: adding {} on {}", replica.getShardId(), node.getName(), node.machine());
         }
-    }
-
-    /** Returns the responsive voter in the failure domain of {@code node}. */
-    private @Nullable NodeInfo findLiveSibling(NodeInfo node) {
-        List<NodeInfo> silentNodes = listSilentNodes(replica.getStatus());
-        return replica.getMembership().voters().stream()
-                .filter(voter -> config.failureDomain().isShared(voter, node) && !voter.isIn(silentNodes))
-                .findAny()
-                .orElse(null);
     }
 
     private boolean isImprovement(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
@@ -253,11 +201,7 @@ final class MembershipReconciler {
         List<NodeInfo> silentNodes = listSilentNodes(status);
         boolean isBlocked =
                 nodes.stream().anyMatch(node -> node != surplus && node != candidate && node.isIn(silentNodes));
-        // A substitute on the machine of a lost node would keep that node from returning.
-        boolean takesDomain = surplus != null
-                && surplus.isIn(plan.desired())
-                && config.failureDomain().isShared(surplus, candidate);
-        return surplus == candidate || isBlocked || takesDomain ? null : surplus;
+        return surplus == candidate || isBlocked ? null : surplus;
     }
 
     /** Returns the least fit of four nodes without which three failure domains remain. A tie goes against the newcomer. */
@@ -283,7 +227,7 @@ final class MembershipReconciler {
         if (node.isIn(listSilentNodes(status, config.settings().repairDelayMs()))) {
             return Fitness.LOST;
         }
-        if (plan.leavingIds().contains(node.id()) || node.id() == displacedId) {
+        if (plan.leavingIds().contains(node.id())) {
             return Fitness.LEAVING;
         }
         return node.isIn(plan.desired()) ? Fitness.DESIRED : Fitness.SUBSTITUTE;

@@ -76,6 +76,7 @@ final class NodeLoop implements HostListener {
         NodeLoop loop = new NodeLoop(agent, loopIndex, environment, factory, onFatalError);
         HostEnvironment hostEnvironment = new HostEnvironment(
                 loop.config.node(),
+                loop.config.failureDomain(),
                 environment.loop(),
                 agent.getAddresses().wrapNetwork(environment.network()),
                 environment.disk(),

@@ -44,6 +44,7 @@ public final class RandomFaults implements ClusterObserver {
     private int entriesUntilFault;
 
     private long powerLossCountAtNodeLoss = Long.MAX_VALUE;
+    private long recoveredPowerLossCount;
     private boolean isDataLossRepaired;
     private boolean stopped;
 
@@ -168,12 +169,14 @@ public final class RandomFaults implements ClusterObserver {
         });
     }
 
-    /** A shard that has already given up an absent replica cannot lose another for good. */
     private void addNodeLoss(String name, int weight, Consumer<SimulatedMachine> fault) {
         addFault(name, weight, machine -> {
-            if (isDataLossRepaired && !leavingMachines.contains(machine) && cluster.findReplicationGap() == null) {
+            if (isDataLossRepaired && !leavingMachines.contains(machine)) {
+                // A replica that has rebooted and not yet recovered will wait for the lost node too.
+                boolean isRebootPending =
+                        countPowerLosses() > recoveredPowerLossCount && cluster.findReplicationGap() != null;
                 loseData(name, machine, fault);
-                powerLossCountAtNodeLoss = countPowerLosses();
+                powerLossCountAtNodeLoss = isRebootPending ? 0 : countPowerLosses();
             }
         });
     }
@@ -188,6 +191,7 @@ public final class RandomFaults implements ClusterObserver {
     private void pollRepair() {
         isDataLossRepaired = cluster.findReplicationGap() == null;
         if (isDataLossRepaired) {
+            recoveredPowerLossCount = countPowerLosses();
             powerLossCountAtNodeLoss = Long.MAX_VALUE;
         } else if (!stopped) {
             scheduler.scheduleMs(REPAIR_POLL_PERIOD_MS, this::pollRepair);

@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** Five simulated nodes. Every shard starts on the first three. */
+/** Six simulated nodes. Every shard starts on the first three. */
 final class ReplicaCluster {
-    private static final int NODE_COUNT = 5;
+    private static final int NODE_COUNT = 6;
     private static final long TIMEOUT_MS = 120_000;
 
     final Scheduler scheduler;

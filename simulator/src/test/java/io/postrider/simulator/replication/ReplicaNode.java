@@ -1,6 +1,7 @@
 package io.postrider.simulator.replication;
 
 import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.api.HostEnvironment;
@@ -34,7 +35,8 @@ final class ReplicaNode implements HostListener {
 
     ReplicaNode(ReplicaCluster cluster, int id) {
         this.cluster = cluster;
-        info = new NodeInfo(id, "host" + id, 1, 1, "region", "site", "machine" + id);
+        // Nodes 3 and 6 share a failure domain, so that promotions also produce joint memberships.
+        info = new NodeInfo(id, "host" + id, 1, 1, "region", "site", "machine" + (id == 6 ? 3 : id));
         machine = cluster.network.addHost(info.host());
         disk = new SimulatedDisk(cluster.scheduler);
     }
@@ -58,6 +60,7 @@ final class ReplicaNode implements HostListener {
         cluster.network.listen(info, List.of(endpoint));
         HostEnvironment environment = new HostEnvironment(
                 info,
+                FailureDomain.MACHINE,
                 new SimulatedLoop(process),
                 endpoint,
                 disk,

@@ -7,6 +7,7 @@ import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus.ReplicaRole;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.environment.SimulatedDisk;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Scripted cases of the restart rule and of forced recovery. The first node leads at the start. */
@@ -42,6 +43,22 @@ class RestartRuleTest {
         second.start();
         assertThat(cluster.tryCommitEntry(0, 20_000)).isFalse();
         assertThat(second.getStatus(0).waitReason()).contains(third.info.getName());
+        second.shards.get(0).replica.trustDisk();
+        assertThat(cluster.tryCommitEntry(0, 10_000)).isTrue();
+    }
+
+    @Test
+    void trustedDiskDoesNotWaitForTheUncommittedEntriesOfALostLeader() {
+        second.cutPower();
+        first.machine.blockFramesTo(third.machine);
+        cluster.proposeEntry(0, 100, null);
+        third.process.pause();
+        second.start();
+        cluster.scheduler.runFor(100);
+        first.cutPower();
+        third.process.resume();
+        assertThat(cluster.tryCommitEntry(0, 6000)).isFalse();
+        assertThat(second.getStatus(0).waitReason()).contains("waiting for a leader to send the log");
         second.shards.get(0).replica.trustDisk();
         assertThat(cluster.tryCommitEntry(0, 10_000)).isTrue();
     }
@@ -98,6 +115,28 @@ class RestartRuleTest {
         assertThat(cluster.waitForLeader(0).getMembership().voters())
                 .extracting(NodeInfo::id)
                 .containsExactly(3L, 4L, 5L);
+    }
+
+    @Test
+    void learnerDoesNotBlockTheHolderOfItsUncommittedPromotion() {
+        ReplicaNode learner = cluster.nodes.get(3);
+        Replica leader = cluster.waitForLeader(0);
+        assertThat(leader.addLearner(learner.info)).isTrue();
+        cluster.waitForConvergence();
+        cluster.scheduler.runFor(1000);
+        cluster.network.isolateHost(first.machine);
+        assertThat(leader.promoteLearner(learner.info.id())).isTrue();
+
+        // The next leader reaches only the learner, and is then lost.
+        Predicate<ReplicaNode> isLeader = node -> node.getStatus(0).role() == ReplicaRole.LEADER;
+        assertThat(cluster.scheduler.runUntil(() -> isLeader.test(second) || isLeader.test(third), 10_000))
+                .isTrue();
+        ReplicaNode successor = isLeader.test(second) ? second : third;
+        successor.machine.blockFramesTo((successor == second ? third : second).machine);
+        cluster.scheduler.runFor(100);
+        successor.cutPower();
+        cluster.network.healPartitions();
+        assertThat(cluster.tryCommitEntry(0, 20_000)).isTrue();
     }
 
     private void checkNoElectionAfterRollback(SimulatedDisk backup) {
