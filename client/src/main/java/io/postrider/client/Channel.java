@@ -36,6 +36,7 @@ public final class Channel {
     private long deliveredBytes;
     private boolean opened;
     private boolean tracked;
+    private boolean idle;
 
     private record Waiter(long releasedBytes, ChannelBarrier barrier) {}
 
@@ -97,6 +98,7 @@ public final class Channel {
             releaseBytes();
         } else if (!tracked) {
             tracked = true;
+            idle = false;
             sender.trackChannel(this);
         }
     }
@@ -105,6 +107,24 @@ public final class Channel {
     boolean untrackIfIdle() {
         tracked = failure == null && releasedBytes < deliveredBytes;
         return !tracked;
+    }
+
+    /**
+     * Drops the state on the loop if the channel had no message since the previous call, and returns whether it did. The mailbox
+     * keeps the numbering, and the next message opens the channel again. Call {@link #untrackIfIdle} first.
+     */
+    boolean releaseIfIdle() {
+        boolean wasIdle = idle;
+        idle = !tracked && waiters == null && failure == null && listener == null;
+        if (!wasIdle || !idle) {
+            return false;
+        }
+        if (channel != null) {
+            channel.cancel();
+        }
+        channel = null;
+        opened = false;
+        return true;
     }
 
     /** Tells {@code barrier} when the channel is open and its current messages are acknowledged, or has failed. */
@@ -137,7 +157,7 @@ public final class Channel {
 
     private SendChannel openChannel() {
         if (channel == null) {
-            channel = sender.session.openChannel(mailbox, new Events());
+            channel = sender.openChannel(mailbox, new Events());
         }
         return channel;
     }
@@ -183,6 +203,7 @@ public final class Channel {
         public void onOpened(long lastSequence) {
             opened = true;
             notifyWaiters();
+            sender.onChannelOpened();
         }
 
         @Override

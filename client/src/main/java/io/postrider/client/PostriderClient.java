@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,8 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 new BodyEncoder(limits),
                 limits,
                 transport.getLoop(0)::isCurrentThread,
-                ConcurrentHashMap.newKeySet());
+                new OpenSenders(Integer.getInteger("postrider.maxSenders", (int)
+                        Math.min(Runtime.getRuntime().maxMemory() >> 13, 1 << 19))));
         singleMessages = new SingleMessageSender(router, bufferLimitBytes);
     }
 
@@ -156,9 +156,10 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
             if (!options.site().isEmpty()) {
                 Arguments.checkName("site", options.site(), getLimits());
             }
+            services.openSenders().checkCapacity();
             call.setStep(SenderSession.open(router, name, options.site(), session -> {
                 Sender sender = new Sender(services, session, options.toCallOptions());
-                services.openSenders().add(sender);
+                services.openSenders().addSender(sender);
                 call.complete(sender);
             }));
         });
@@ -177,7 +178,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
             throw new IllegalStateException("close would block the client's event loop");
         }
         try {
-            CompletableFuture<Void> sendersClosed = closeSenders();
+            CompletableFuture<Void> sendersClosed = services.openSenders().closeSenders();
             awaitResult(getRunner().runCall("close", CallOptions.DEFAULT, singleMessages::close));
             awaitResult(sendersClosed);
         } finally {
@@ -188,18 +189,13 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
     /** Disconnects at once. Unacknowledged messages may be lost, and unfinished calls fail with {@code CANCELLED}. */
     public void abort() {
         disconnected = true;
-        var _ = closeSenders();
+        var _ = services.openSenders().closeSenders();
         CompletableFuture<Void> aborted = getRunner()
                 .runCall("abort", CallOptions.DEFAULT, _ -> getRunner().abortCalls());
         if (!services.isLoopThread().getAsBoolean()) {
             aborted.handle((_, _) -> true).join();
         }
         transport.close();
-    }
-
-    private CompletableFuture<Void> closeSenders() {
-        return CompletableFuture.allOf(
-                services.openSenders().stream().map(Sender::close).toArray(CompletableFuture<?>[]::new));
     }
 
     private static void awaitResult(CompletableFuture<?> future) {

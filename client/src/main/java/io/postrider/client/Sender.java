@@ -6,10 +6,13 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.sending.SenderSession;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,6 +41,9 @@ public final class Sender {
     private final SenderServices services;
     private final CallOptions options;
     private final Map<String, Channel> channels = new ConcurrentHashMap<>();
+    /** Released channels that a caller may still hold. A mailbox must never have two, since they would share a numbering. */
+    private final Map<String, WeakReference<Channel>> releasedChannels = new ConcurrentHashMap<>();
+
     private final Set<Channel> unreportedFailures = Collections.synchronizedSet(new LinkedHashSet<>());
     /** Includes every channel with unacknowledged messages. Only the loop uses it. */
     private final List<Channel> trackedChannels = new ArrayList<>();
@@ -65,7 +71,9 @@ public final class Sender {
             return channel;
         }
         Arguments.checkMailboxName(mailbox, services.limits());
-        return channels.computeIfAbsent(mailbox, _ -> new Channel(this, mailbox));
+        return channels.computeIfAbsent(
+                mailbox,
+                _ -> Objects.requireNonNullElseGet(takeReleasedChannel(mailbox), () -> new Channel(this, mailbox)));
     }
 
     /**
@@ -137,13 +145,13 @@ public final class Sender {
                     Cancellable release = session.close(() -> reportFailures(call, flushing));
                     call.setStep(() -> {
                         release.cancel();
-                        services.openSenders().remove(this);
+                        services.openSenders().removeSender(this);
                     });
                 };
                 ChannelBarrier.awaitChannels(call, flushing, onFlushed, () -> {
                     flushing.forEach(channel -> channel.discardMessages(CLOSED));
                     session.close(() -> {});
-                    services.openSenders().remove(this);
+                    services.openSenders().removeSender(this);
                 });
             });
         }
@@ -184,6 +192,40 @@ public final class Sender {
                 .exceptionally(_ -> timeout)
                 .join();
         throw new PostriderException(reason.code(), reason.message());
+    }
+
+    int getChannelCount() {
+        return channels.size();
+    }
+
+    /** Returns whether this instance is fenced and has no failure to report. */
+    boolean isObsolete() {
+        return session.isFenced() && listUnflushedChannels().isEmpty();
+    }
+
+    SendChannel openChannel(String mailbox, ClusterAccess.ChannelListener listener) {
+        channels.computeIfAbsent(mailbox, this::takeReleasedChannel);
+        return session.openChannel(mailbox, listener);
+    }
+
+    void onChannelOpened() {
+        services.openSenders().countChannel();
+    }
+
+    void releaseIdleChannels() {
+        releasedChannels.values().removeIf(reference -> reference.refersTo(null));
+        trackedChannels.removeIf(Channel::untrackIfIdle);
+        for (Channel channel : List.copyOf(channels.values())) {
+            if (channel.releaseIfIdle()) {
+                releasedChannels.put(channel.getMailbox(), new WeakReference<>(channel));
+                channels.remove(channel.getMailbox());
+            }
+        }
+    }
+
+    private @Nullable Channel takeReleasedChannel(String mailbox) {
+        WeakReference<Channel> reference = releasedChannels.remove(mailbox);
+        return reference == null ? null : reference.get();
     }
 
     void trackChannel(Channel channel) {

@@ -2,7 +2,6 @@ package io.postrider.client;
 
 import io.postrider.protocol.client.CallRunner;
 import io.postrider.protocol.model.Limits;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** What the senders of one client share. */
@@ -12,4 +11,4 @@ record SenderServices(
         BodyEncoder encoder,
         Limits limits,
         BooleanSupplier isLoopThread,
-        Set<Sender> openSenders) {}
+        OpenSenders openSenders) {}

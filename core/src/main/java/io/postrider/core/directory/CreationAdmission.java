@@ -44,7 +44,7 @@ final class CreationAdmission {
             failure = context.validator().validateController(request.controller());
         }
         if (failure == null) {
-            failure = context.pages().checkHeapSpace();
+            failure = context.pages().getHeapBudget().checkSpace();
         }
         if (failure != null) {
             refuseRequest(request, failure, callback);

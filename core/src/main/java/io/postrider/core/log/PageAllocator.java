@@ -1,8 +1,7 @@
 package io.postrider.core.log;
 
-import io.postrider.protocol.rpc.Failure;
+import io.postrider.core.heap.HeapBudget;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Provides memory for retained messages. Pages are not durable: the log and snapshots restore their content. */
 public interface PageAllocator {
@@ -14,8 +13,6 @@ public interface PageAllocator {
 
     void releasePage(ByteBuffer page);
 
-    /** Returns null unless the heap is too full for new mailboxes and groups, which cannot go to a file. */
-    default @Nullable Failure checkHeapSpace() {
-        return null;
-    }
+    /** Returns the node's budget for the state that cannot go to a file. */
+    HeapBudget getHeapBudget();
 }

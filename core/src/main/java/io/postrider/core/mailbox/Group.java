@@ -7,8 +7,6 @@ import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,7 @@ public final class Group extends GroupExecution {
     private List<Replacement> replacements = List.of();
     private long detachOffset = NEVER;
     private long stopOffset;
-    private @Nullable Map<String, Timer> timers;
+    private @Nullable TimerTable timers;
 
     /** New code that takes over at {@code offset}. */
     public record Replacement(long offset, GroupDefinition definition) {}
@@ -130,20 +128,29 @@ public final class Group extends GroupExecution {
     }
 
     public Collection<Timer> getTimers() {
-        return timers == null ? List.of() : timers.values();
+        return timers == null ? List.of() : timers.getAll();
+    }
+
+    /** Returns the timers whose expiration is not yet in the inbox, earliest first. */
+    public Collection<Timer> getPendingTimers() {
+        return timers == null ? List.of() : timers.getPending();
+    }
+
+    public boolean hasTimer(String name) {
+        return timers != null && timers.find(name) != null;
     }
 
     /** Returns the timer unless it has been cancelled or set again since {@code generation}. */
     public @Nullable Timer findTimer(String name, long generation) {
-        Timer timer = timers == null ? null : timers.get(name);
+        Timer timer = timers == null ? null : timers.find(name);
         return timer != null && timer.generation() == generation ? timer : null;
     }
 
     public void putTimer(Timer timer) {
         if (timers == null) {
-            timers = new TreeMap<>();
+            timers = new TimerTable();
         }
-        timers.put(timer.name(), timer);
+        timers.put(timer);
     }
 
     public void removeTimer(String name) {

@@ -31,6 +31,10 @@ public final class Inbox {
         return nextOffset;
     }
 
+    public long getEventCount() {
+        return nextOffset - firstOffset;
+    }
+
     public long getByteCount() {
         return byteCount;
     }

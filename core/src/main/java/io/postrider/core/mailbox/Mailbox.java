@@ -48,6 +48,9 @@ public final class Mailbox {
     public boolean scheduled;
     /** Whether an operation on the leader waits for a change. Not replicated. */
     public boolean watched;
+
+    /** The undelivered bytes that the leader has counted in its node's budget. Not replicated. */
+    public long chargedOutboxBytes;
     /** Set on the leader while a move copies this mailbox. Not replicated. */
     public @Nullable ChangeTracker changeTracker;
 

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.EventRecord;
@@ -30,6 +31,8 @@ public final class MessageStore {
     private @Nullable Page appendPage;
     private @Nullable Page compactionPage;
     private long liveBytes;
+    private long recordCount;
+    private long chargedRecordCount;
     private boolean pinned;
 
     /** Keeps the compiler from removing the prefetching loads. */
@@ -57,6 +60,10 @@ public final class MessageStore {
 
     public long getLiveBytes() {
         return liveBytes;
+    }
+
+    public long getRecordCount() {
+        return recordCount;
     }
 
     long addEvent(
@@ -110,6 +117,7 @@ public final class MessageStore {
         int length = getLength(reference);
         Page page = getPage(reference);
         page.liveBytes -= length;
+        recordCount--;
         liveBytes -= length;
         releaseIfUnused(page);
         return length;
@@ -167,6 +175,14 @@ public final class MessageStore {
         appendPage = null;
         compactionPage = null;
         liveBytes = 0;
+        recordCount = 0;
+        chargeRecords();
+    }
+
+    /** Counts the references to the records in the node's budget. Once for each page is exact enough. */
+    private void chargeRecords() {
+        allocator.getHeapBudget().backlogs.addUsedBytes(HeapBudget.EVENT_BYTES * (recordCount - chargedRecordCount));
+        chargedRecordCount = recordCount;
     }
 
     private long allocateRecord(int length, boolean forCompaction) {
@@ -180,6 +196,7 @@ public final class MessageStore {
                 | (dedicated ? 0 : length);
         page.usedBytes += length;
         page.liveBytes += length;
+        recordCount++;
         liveBytes += length;
         return reference;
     }
@@ -205,6 +222,7 @@ public final class MessageStore {
         }
         Page page = new Page(freeIndexes.popInt(), allocator.allocatePage(byteCount));
         pages.set(page.index, page);
+        chargeRecords();
         return page;
     }
 
@@ -212,6 +230,7 @@ public final class MessageStore {
         if (page.liveBytes == 0 && !page.pinned && page != appendPage && page != compactionPage) {
             pages.set(page.index, null);
             freeIndexes.add(page.index);
+            chargeRecords();
             allocator.releasePage(page.buffer);
         }
     }

@@ -3,7 +3,8 @@ package io.postrider.core.mailbox;
 import io.postrider.core.handler.Effect;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  * all later ones, so a handler can create a mailbox, send to it and delete it.
  */
 public final class Outbox {
-    public final Map<String, Route> routes = new TreeMap<>();
+    public final NavigableMap<String, Route> routes = new TreeMap<>();
 
     /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
     public long controlTargetId;
+
+    /** The destination whose existence the leader checked last. Not replicated. */
+    private String probedDestination = "";
 
     private final ArrayDeque<OutboxEntry> controls = new ArrayDeque<>(0);
     private long routeCount;
@@ -79,6 +83,14 @@ public final class Outbox {
         Route route = routes.computeIfAbsent(
                 send.mailbox(), name -> new Route(new Route.Image(name, ++routeCount, 0, 0, 0, 0)));
         route.entries.add(entry);
+        return route;
+    }
+
+    /** Returns each route in turn. There must be at least one. */
+    public Route selectRouteToProbe() {
+        Route route = Objects.requireNonNullElse(routes.higherEntry(probedDestination), routes.firstEntry())
+                .getValue();
+        probedDestination = route.destination;
         return route;
     }
 

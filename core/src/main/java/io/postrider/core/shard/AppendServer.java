@@ -1,5 +1,7 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
@@ -20,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Validates batches of messages and admits them to the log, delaying them while the log or the handlers lag. */
@@ -31,6 +33,7 @@ final class AppendServer {
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
+    private final ShardReporter reporter;
     private final DeferredTask admission;
     // Outboxes do not wait for the handlers, so work that the cluster has accepted drains first.
     private final ArrayDeque<Batch> outboxBatches = new ArrayDeque<>();
@@ -39,10 +42,11 @@ final class AppendServer {
 
     private record Batch(Slice runs, Consumer<Response> responder) {}
 
-    AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
+    AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
+        this.reporter = reporter;
         admission = new DeferredTask(leadership, 1, this::admitBatches);
     }
 
@@ -51,7 +55,7 @@ final class AppendServer {
         if (failure != null) {
             responder.accept(failure);
         } else if (queuedBytes > MAX_QUEUED_BYTES) {
-            proposeExcept(new Batch(runs, responder), _ -> true, Reason.THROTTLED);
+            proposeExcept(new Batch(runs, responder), _ -> Reason.THROTTLED);
         } else {
             (role == Role.NODE ? outboxBatches : clientBatches).add(new Batch(runs, responder));
             queuedBytes += runs.length();
@@ -82,23 +86,37 @@ final class AppendServer {
 
     private void admitBatches() {
         while (leadership.getPendingBytes() < MAX_PENDING_BYTES) {
-            Batch batch =
-                    outboxBatches.isEmpty() && !scheduler.isOverloaded() ? clientBatches.poll() : outboxBatches.poll();
+            boolean isFromOutbox = !outboxBatches.isEmpty() || scheduler.isOverloaded();
+            Batch batch = isFromOutbox ? outboxBatches.poll() : clientBatches.poll();
             if (batch == null) {
                 break;
             }
             queuedBytes -= batch.runs().length();
+            long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
             if (leadership.log.isDiskFull()) {
-                proposeExcept(batch, _ -> true, Reason.DISK_FULL);
-            } else if (moves.throttledMailboxIds.isEmpty()) {
+                proposeExcept(batch, _ -> Reason.DISK_FULL);
+            } else if (moves.throttledMailboxIds.isEmpty()
+                    && leadership.state.store.getRecordCount() <= maxBacklogCount) {
                 proposeRuns(batch.runs(), batch.responder());
             } else {
-                proposeExcept(batch, moves.throttledMailboxIds::contains, Reason.THROTTLED);
+                proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
             }
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
             admission.request();
         }
+    }
+
+    private @Nullable Reason findRefusalReason(long mailboxId, long maxBacklogCount) {
+        Mailbox mailbox = leadership.state.findMailbox(mailboxId);
+        if (mailbox != null && !mailbox.deleting && mailbox.inbox.getEventCount() > maxBacklogCount) {
+            reporter.onBacklogRefusal(mailbox);
+            for (Group group : mailbox.groups) {
+                scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
+            }
+            return Reason.BACKLOG_FULL;
+        }
+        return moves.throttledMailboxIds.contains(mailboxId) ? Reason.THROTTLED : null;
     }
 
     private void proposeRuns(Slice runs, Consumer<Response> responder) {
@@ -113,8 +131,8 @@ final class AppendServer {
                                 ((DataResponse.Appended) response).refusals(), destinations)));
     }
 
-    /** Refuses the runs of the mailboxes that {@code isRefused} selects, and proposes the others. */
-    private void proposeExcept(Batch batch, LongPredicate isRefused, Reason reason) {
+    /** Refuses the runs of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
+    private void proposeExcept(Batch batch, LongFunction<@Nullable Reason> findReason) {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
         ByteWriter admitted = new ByteWriter();
@@ -123,7 +141,8 @@ final class AppendServer {
         for (int position = batch.runs().offset(), runIndex = 0; position < end; runIndex++) {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
-            if (!isRefused.test(mailboxId)) {
+            Reason reason = findReason.apply(mailboxId);
+            if (reason == null) {
                 admitted.writeRaw(array, position, runEnd - position);
                 admittedIndexes.add(runIndex);
             } else if (leadership.state.findMailbox(mailboxId) == null) {

@@ -71,8 +71,7 @@ final class ArrivalServer {
     }
 
     private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
-        Failure failure =
-                codeFailure != null ? codeFailure : leadership.context.pages().checkHeapSpace();
+        Failure failure = codeFailure != null ? codeFailure : leadership.growth.budget.checkSpace();
         if (failure != null) {
             responder.accept(failure);
         } else if (request.sampleRecords().length() == 0 || request.groups().isEmpty()) {

@@ -137,7 +137,9 @@ final class HandlerScheduler {
             Group group = lane.taskGroups.get(taskIndex);
             if (group.runningLaneIndex == lane.index) {
                 group.runningLaneIndex = Group.NONE;
-                completeTask(lane, group, batch.getTask(taskIndex), result);
+                WorkBatch.Task task = batch.getTask(taskIndex);
+                completeTask(
+                        lane, group, task, result == null ? null : leadership.growth.checkTimers(group, task, result));
             }
         }
         dispatch.request();

@@ -44,6 +44,7 @@ final class Leadership {
     final ReplicatedLog log;
     final long term;
     final ShardCounters counters;
+    final GrowthControl growth;
 
     private final Set<Call> calls = new LinkedHashSet<>();
     private final List<Proposal> proposals = new ArrayList<>();
@@ -84,6 +85,7 @@ final class Leadership {
         this.log = log;
         this.term = term;
         this.counters = counters;
+        growth = new GrowthControl(this);
         flush = new DeferredTask(this, 0, this::flushProposals);
         pacedFlush = new DeferredTask(this, context.loop().getBatchIntervalMs() * 3L / 4, this::flushProposals);
         busyFlush = new DeferredTask(this, BUSY_INTERVAL_MS, this::flushProposals);

@@ -137,9 +137,7 @@ final class OperationEvaluator {
     }
 
     private boolean isPaused(Group group) {
-        return group.cursor == group.getStartedOffset()
-                && group.mailbox.getUndeliveredBytes()
-                        > leadership.context.getLimits().maxOutboxBytes();
+        return group.cursor == group.getStartedOffset() && leadership.growth.isPaused(group.mailbox);
     }
 
     private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {

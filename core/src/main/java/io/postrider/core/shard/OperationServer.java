@@ -99,6 +99,11 @@ final class OperationServer {
             if (mailbox != null
                     && !(operation instanceof Operation.Deduplicated
                             && mailbox.requests.find(item.request.requestId()) != null)) {
+                Failure shortage = leadership.growth.checkOperation(mailbox, operation);
+                if (shortage != null) {
+                    item.finish(shortage);
+                    continue;
+                }
                 newItems.add(item);
                 for (PolicyService.Check check :
                         OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {
@@ -128,13 +133,6 @@ final class OperationServer {
     private void proposeChange(Operation operation, List<Item> items, Runnable onDone) {
         if (items.isEmpty()) {
             onDone.run();
-            return;
-        }
-        Failure shortage = operation instanceof Operation.AttachGroups
-                ? leadership.context.pages().checkHeapSpace()
-                : null;
-        if (shortage != null) {
-            refuseItems(items, shortage, onDone);
             return;
         }
         List<DataRequest.Item> requests =

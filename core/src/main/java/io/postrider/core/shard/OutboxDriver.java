@@ -27,6 +27,11 @@ final class OutboxDriver {
     /** Each control effect owns this many consecutive request ids. */
     private static final int MAX_MOVE_ATTEMPTS = 4;
 
+    private static final int MIN_PROBED_ROUTE_COUNT = 16;
+
+    /** With this many probes for each new route, most routes lead to mailboxes that exist. */
+    private static final int PROBES_PER_NEW_ROUTE = 2;
+
     private final Leadership leadership;
     private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
     private final List<RouteSender> unconfirmedSenders = new ArrayList<>();
@@ -66,6 +71,11 @@ final class OutboxDriver {
             sender.addEntry(route.entries.getLast());
         } else {
             startSender(mailbox, route, false);
+            if (mailbox.getRoutes().size() >= MIN_PROBED_ROUTE_COUNT) {
+                for (int count = 0; count < PROBES_PER_NEW_ROUTE; count++) {
+                    probeRoute(mailbox, mailbox.getOrCreateOutbox().selectRouteToProbe());
+                }
+            }
         }
     }
 
@@ -108,6 +118,26 @@ final class OutboxDriver {
     void requestConfirmation(RouteSender sender) {
         unconfirmedSenders.add(sender);
         confirmation.request();
+    }
+
+    /** Removes an idle route whose destination was deleted, instead of keeping it for {@code idleChannelMinutes}. */
+    private void probeRoute(Mailbox mailbox, Route route) {
+        if (!route.entries.isEmpty()) {
+            return;
+        }
+        long routeId = route.id;
+        long epoch = mailbox.epoch;
+        leadership.callMailbox(
+                route.destination, route.destinationId, RequestId.NONE, new Operation.Locate(), (_, result) -> {
+                    // A deleted mailbox cannot accept the sends that are queued from now on, so they may start a new
+                    // channel.
+                    if (result instanceof Failure failure
+                            && failure.code() == ErrorCode.MAILBOX_NOT_FOUND
+                            && route.entries.isEmpty()) {
+                        leadership.proposeLazily(
+                                new Command.FailSends(mailbox.id, epoch, route.destination, routeId, 0, failure));
+                    }
+                });
     }
 
     private void proposeConfirmations() {

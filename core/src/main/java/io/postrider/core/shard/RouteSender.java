@@ -8,6 +8,7 @@ import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -32,6 +33,8 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     private long acknowledgedSequence;
     private boolean confirmationRequested;
     private boolean blocked;
+    private boolean refused;
+    private int openRetryCount;
     private boolean stopped;
 
     RouteSender(Leadership leadership, OutboxDriver driver, Mailbox mailbox, Route route, boolean inherited) {
@@ -51,6 +54,16 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         sendReleasedEntries();
     }
 
+    /** Returns whether the destination's backlog was full, and has accepted nothing since. */
+    boolean isRefused() {
+        return refused;
+    }
+
+    @Override
+    public void onStalled(Failure reason) {
+        refused = reason.code() == ErrorCode.BACKLOG_FULL;
+    }
+
     void unblock() {
         blocked = false;
         sendReleasedEntries();
@@ -68,6 +81,7 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     public void onAcknowledged(long sequence) {
         // After a failover, the destination can be ahead of what this sender has sent.
         acknowledgedSequence = Math.min(sequence, sentSequence);
+        refused = false;
         if (!confirmationRequested) {
             confirmationRequested = true;
             driver.requestConfirmation(this);
@@ -145,6 +159,9 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
                                 route.id,
                                 destinationId,
                                 opened.channelId()));
+                    } else if (((Failure) result).code() == ErrorCode.UNAVAILABLE) {
+                        opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
+                                leadership.context.loop(), openRetryCount++, () -> complete.accept(this::openChannel)));
                     } else {
                         proposeFailure(releasedCount, (Failure) result);
                     }

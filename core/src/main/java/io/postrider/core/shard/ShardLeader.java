@@ -40,9 +40,9 @@ final class ShardLeader implements ShardListener {
         cleanup = new CleanupDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, cleanup);
         arrivals = new ArrivalServer(leadership, scheduler);
-        appends = new AppendServer(leadership, scheduler, moves);
-        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
         reporter = new ShardReporter(leadership, moves);
+        appends = new AppendServer(leadership, scheduler, moves, reporter);
+        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
         ShardState state = leadership.state;
         state.getMailboxes().forEach(this::onMailboxAdded);
         state.departures.values().forEach(this::onDeparted);
@@ -56,6 +56,7 @@ final class ShardLeader implements ShardListener {
             mailbox.scheduled = false;
             mailbox.watched = false;
             mailbox.changeTracker = null;
+            leadership.growth.onMailboxRemoved(mailbox);
             outboxes.onMailboxRemoved(mailbox);
         }
         scheduler.close();
@@ -107,6 +108,7 @@ final class ShardLeader implements ShardListener {
     public void onMailboxChanged(Mailbox mailbox) {
         scheduler.schedule(mailbox);
         outboxes.onMailboxChanged(mailbox);
+        leadership.growth.onMailboxChanged(mailbox);
         reporter.onMailboxChanged(mailbox);
         moves.onMailboxChanged(mailbox);
         if (mailbox.watched) {
@@ -121,6 +123,7 @@ final class ShardLeader implements ShardListener {
         }
         outboxes.onMailboxRemoved(mailbox);
         moves.onMailboxRemoved(mailbox);
+        leadership.growth.onMailboxRemoved(mailbox);
         reporter.onMailboxRemoved(mailbox);
         operations.wakeItems(mailbox.id);
     }

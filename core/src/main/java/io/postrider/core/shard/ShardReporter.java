@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.model.ShardReport.Problem;
+import io.postrider.protocol.rpc.Failure;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -22,11 +23,15 @@ final class ShardReporter {
     private final Leadership leadership;
     private final MoveDriver moves;
     private final long backlogWarningBytes;
-    private final long maxOutboxBytes;
+    private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2IntOpenHashMap sampledCounts = new Long2IntOpenHashMap();
     private List<ShardReport.HotMailbox> hottest = List.of();
     private long windowStartMs;
+
+    /** The node's limit at the last report. */
+    private long maxBacklogCount = Long.MAX_VALUE;
+
     private int sampleInterval = 1;
     private int unsampledCount;
     private int nextSampleCount = 1;
@@ -35,7 +40,7 @@ final class ShardReporter {
         this.leadership = leadership;
         this.moves = moves;
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
-        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
+        growth = leadership.growth;
         windowStartMs = leadership.getMonotonicMs();
     }
 
@@ -56,14 +61,28 @@ final class ShardReporter {
         }
     }
 
+    void onBacklogRefusal(Mailbox mailbox) {
+        suspects.put(mailbox.id, mailbox);
+    }
+
     void onMailboxRemoved(Mailbox mailbox) {
         suspects.remove(mailbox.id);
     }
 
     ShardReport createReport() {
         rotateWindow();
+        maxBacklogCount = growth.budget.getMaxBacklogCount(false);
         suspects.values().removeIf(mailbox -> !isUnhealthy(mailbox));
         List<Problem> problems = new ArrayList<>();
+        Failure shortage = growth.budget.checkSpace();
+        if (shortage != null) {
+            problems.add(new Problem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT,
+                    "",
+                    "",
+                    leadership.context.node().getName() + " on "
+                            + leadership.context.node().machine() + " refuses new state: " + shortage.message()));
+        }
         int suspendedCount = 0;
         long deadLetterCount = 0;
         for (Mailbox mailbox : suspects.values()) {
@@ -110,7 +129,12 @@ final class ShardReporter {
         return mailbox.findSuspendedGroup() != null
                 || !mailbox.getDeadLetters().isEmpty()
                 || mailbox.inbox.getByteCount() >= backlogWarningBytes
-                || mailbox.getUndeliveredBytes() > maxOutboxBytes;
+                || isBacklogAboveShare(mailbox)
+                || growth.isPaused(mailbox);
+    }
+
+    private boolean isBacklogAboveShare(Mailbox mailbox) {
+        return mailbox.inbox.getEventCount() > maxBacklogCount;
     }
 
     private void addProblems(Mailbox mailbox, List<Problem> problems) {
@@ -136,15 +160,35 @@ final class ShardReporter {
                     "",
                     "the backlog has " + mailbox.inbox.getByteCount() + " bytes; maxBacklogBytes is "
                             + leadership.context.getLimits().maxBacklogBytes()));
-        }
-        if (mailbox.getUndeliveredBytes() > maxOutboxBytes) {
+        } else if (isBacklogAboveShare(mailbox)) {
             problems.add(new Problem(
                     Problem.Kind.BACKLOG_NEAR_LIMIT,
                     mailbox.name,
                     "",
-                    "handlers are paused: the outbox and dead letters have " + mailbox.getUndeliveredBytes()
-                            + " bytes; maxOutboxBytes is " + maxOutboxBytes));
+                    "the backlog has " + mailbox.inbox.getEventCount() + " messages; the node's heap allows "
+                            + maxBacklogCount));
         }
+        if (growth.isPaused(mailbox)) {
+            problems.add(describePause(mailbox));
+        }
+    }
+
+    private Problem describePause(Mailbox mailbox) {
+        long limitBytes = growth.getOutboxLimitBytes();
+        String limitText = limitBytes == leadership.context.getLimits().maxOutboxBytes()
+                ? "maxOutboxBytes is "
+                : "the node's heap allows ";
+        String refusal = mailbox.getRoutes().stream()
+                .filter(route -> route.sender instanceof RouteSender sender && sender.isRefused())
+                .max(Comparator.comparingInt(route -> route.entries.size()))
+                .map(route -> Problem.formatRefusal(route.destination))
+                .orElse("");
+        return new Problem(
+                Problem.Kind.BACKLOG_NEAR_LIMIT,
+                mailbox.name,
+                "",
+                "handlers are paused: the outbox and dead letters have " + mailbox.getUndeliveredBytes() + " bytes; "
+                        + limitText + limitBytes + refusal);
     }
 
     /** Attributes the messages since the last sample to this mailbox. Random intervals avoid aliasing. */

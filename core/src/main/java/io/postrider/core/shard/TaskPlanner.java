@@ -23,7 +23,7 @@ final class TaskPlanner {
     private final MessageStore store;
     private final int commitEventCount;
     private final long commitBytes;
-    private final long maxOutboxBytes;
+    private final GrowthControl growth;
     // The groups of a mailbox are usually planned in succession and need the same messages.
     private @Nullable Mailbox copiedMailbox;
     private long copiedFirstOffset;
@@ -37,7 +37,7 @@ final class TaskPlanner {
         commitEventCount = leadership.context.settings().commitEventCount();
         commitBytes =
                 Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
-        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
+        growth = leadership.growth;
     }
 
     void startBatch() {
@@ -52,7 +52,10 @@ final class TaskPlanner {
         }
         Inbox inbox = group.mailbox.inbox;
         long endOffset = Math.min(group.getStopOffset(), inbox.getNextOffset());
-        boolean paused = group.mailbox.getUndeliveredBytes() > maxOutboxBytes && !mayBlockOutbox(group);
+        boolean paused = growth.isPaused(group.mailbox) && !mayBlockOutbox(group);
+        if (paused) {
+            growth.recordPause(group.mailbox);
+        }
         for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
                 return addMessageTask(group, endOffset);

@@ -64,13 +64,13 @@ final class TimerDriver {
                 count++) {
             Group group = groupsByWakeTime.first();
             removeGroup(group);
-            for (Timer timer : group.getTimers()) {
+            for (Timer timer : group.getPendingTimers()) {
                 if (timer.dueMs() > nowMs) {
                     scheduleTimer(group, timer);
-                } else if (!timer.queued()) {
-                    leadership.propose(
-                            new Command.ExpireTimer(group.mailbox.id, group.id, timer.name(), timer.generation()));
+                    break;
                 }
+                leadership.propose(
+                        new Command.ExpireTimer(group.mailbox.id, group.id, timer.name(), timer.generation()));
             }
         }
         wakeMs = Long.MAX_VALUE;

@@ -1,6 +1,7 @@
 package io.postrider.core.state;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -106,6 +107,11 @@ final class ShardFixture implements PageAllocator {
             consumer.accept(chunk);
         }
         writer.close();
+    }
+
+    @Override
+    public HeapBudget getHeapBudget() {
+        return HeapBudget.createUnlimited();
     }
 
     @Override

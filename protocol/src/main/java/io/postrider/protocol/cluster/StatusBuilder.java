@@ -91,12 +91,22 @@ final class StatusBuilder {
                                 + " refuses sends: its disk, or that of each follower, is full")
                         .distinct()
                         .toList());
+        List<ShardReport.Problem> problems =
+                reports.stream().flatMap(report -> report.problems().stream()).toList();
+        addReasons(
+                reasons,
+                problems.stream()
+                        .filter(problem -> problem.mailbox().isEmpty())
+                        .map(ShardReport.Problem::detail)
+                        .distinct()
+                        .toList());
+        addReasons(reasons, WaitCycles.describeCycles(problems));
         for (ShardReport.Problem.Kind kind : ShardReport.Problem.Kind.values()) {
             addReasons(
                     reasons,
-                    reports.stream()
-                            .flatMap(report -> report.problems().stream())
-                            .filter(problem -> problem.kind() == kind)
+                    problems.stream()
+                            .filter(problem ->
+                                    problem.kind() == kind && !problem.mailbox().isEmpty())
                             .map(StatusBuilder::describeProblem)
                             .toList());
         }

@@ -236,7 +236,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             }
             case BACKLOG_FULL -> {
                 long limit = context.topology.getSnapshot().getLimits().maxBacklogBytes();
-                String detail = "has a full backlog; maxBacklogBytes is " + limit;
+                String detail =
+                        "has a full backlog; maxBacklogBytes is " + limit + ", and its node's heap may allow less";
                 retryOrFail(createFailure(ErrorCode.BACKLOG_FULL, detail), this::onLocated);
             }
             case DISK_FULL ->

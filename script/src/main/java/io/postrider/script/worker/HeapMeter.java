@@ -24,6 +24,17 @@ final class HeapMeter {
             .map(MemoryPoolMXBean::getName)
             .toList();
 
+    private static CollectionResult cachedResult = new CollectionResult(0, 0);
+    private static long cachedCollectionCount = -1;
+
+    /** The heap usage after a collection, and for how long the collection ran concurrently with the program. */
+    record CollectionResult(long usedBytes, long concurrentMs) {
+        /** A concurrent cycle cannot collect what is allocated while it runs, so that amount is left out. */
+        long estimateRetainedBytes(long allocatedBytesPerMs) {
+            return Math.max(0, usedBytes - allocatedBytesPerMs * concurrentMs);
+        }
+    }
+
     private HeapMeter() {}
 
     /** Returns the current usage, garbage included. */
@@ -31,12 +42,21 @@ final class HeapMeter {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
-    /**
-     * Returns the heap usage after the latest collection. A concurrent cycle cannot collect what is allocated while it runs,
-     * so that amount is estimated from {@code allocatedBytesPerMs} and left out.
-     */
-    static long getRetainedBytes(long allocatedBytesPerMs) {
-        long retainedBytes = 0;
+    /** Reading the statistics is slow, so the result is cached until the next collection. */
+    static synchronized CollectionResult readLastCollection() {
+        long collectionCount = 0;
+        for (GarbageCollectorMXBean collector : COLLECTORS) {
+            collectionCount += collector.getCollectionCount();
+        }
+        if (collectionCount != cachedCollectionCount) {
+            cachedResult = readStatistics();
+            cachedCollectionCount = collectionCount;
+        }
+        return cachedResult;
+    }
+
+    private static CollectionResult readStatistics() {
+        CollectionResult result = cachedResult;
         long latestEndTime = -1;
         for (GarbageCollectorMXBean collector : COLLECTORS) {
             GcInfo collection = collector.getLastGcInfo();
@@ -49,12 +69,11 @@ final class HeapMeter {
                 // The beans for the pauses of a concurrent collector report no usage.
                 if (usedBytes > 0) {
                     boolean isConcurrent = collector.getName().endsWith("Cycles");
-                    retainedBytes = Math.max(
-                            0, usedBytes - (isConcurrent ? allocatedBytesPerMs * (collection.getDuration() + 1) : 0));
+                    result = new CollectionResult(usedBytes, isConcurrent ? collection.getDuration() + 1 : 0);
                     latestEndTime = collection.getEndTime();
                 }
             }
         }
-        return retainedBytes;
+        return result;
     }
 }

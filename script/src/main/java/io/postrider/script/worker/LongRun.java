@@ -27,7 +27,7 @@ final class LongRun {
     private final long startAllocatedBytes;
     // Anything allocated before the run may survive the next collection, so the baseline includes it.
     private long minUsedBytes = HeapMeter.getUsedBytes();
-    private final long startRetainedBytes = HeapMeter.getRetainedBytes(0);
+    private final long startRetainedBytes = HeapMeter.readLastCollection().usedBytes();
     private long minRetainedBytes = startRetainedBytes;
     private long lastCpuNs;
     private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
@@ -100,14 +100,13 @@ final class LongRun {
         if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {
             return null;
         }
-        // The baseline is read first, because a collection between the two readings must not look like growth.
-        long usedAfterCollectionBytes = HeapMeter.getRetainedBytes(0);
-        if (usedAfterCollectionBytes != startRetainedBytes) {
-            minRetainedBytes = Math.min(minRetainedBytes, usedAfterCollectionBytes);
-            minUsedBytes = Math.min(minUsedBytes, usedAfterCollectionBytes);
+        HeapMeter.CollectionResult collection = HeapMeter.readLastCollection();
+        if (collection.usedBytes() != startRetainedBytes) {
+            minRetainedBytes = Math.min(minRetainedBytes, collection.usedBytes());
+            minUsedBytes = Math.min(minUsedBytes, collection.usedBytes());
         }
         long retainedBytes =
-                HeapMeter.getRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
+                collection.estimateRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
         growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
         return growthBytes <= limitBytes
                 ? null

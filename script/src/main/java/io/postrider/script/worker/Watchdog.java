@@ -74,7 +74,7 @@ public final class Watchdog implements AutoCloseable {
 
     private void runTicks() {
         // Loads the management classes now, and not while the first long run holds up other groups.
-        HeapMeter.getRetainedBytes(0);
+        HeapMeter.readLastCollection();
         while (!closed || !threads.isEmpty()) {
             try {
                 runTick();

@@ -1,8 +1,7 @@
 package io.postrider.server.process;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
-import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.script.worker.HeapGuard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,9 +104,8 @@ public final class NodePageAllocator implements PageAllocator {
     }
 
     @Override
-    public @Nullable Failure checkHeapSpace() {
-        String shortage = HeapGuard.findShortage();
-        return shortage == null ? null : new Failure(ErrorCode.LIMIT_EXCEEDED, shortage);
+    public HeapBudget getHeapBudget() {
+        return HeapGuard.BUDGET;
     }
 
     private SizeClass getSizeClass(int pageBytes) {

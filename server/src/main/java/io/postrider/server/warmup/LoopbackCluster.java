@@ -1,6 +1,7 @@
 package io.postrider.server.warmup;
 
 import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.core.shard.DataShard;
@@ -142,6 +143,11 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
     @Override
     public void refresh(Runnable onDone) {
         loop.execute(onDone);
+    }
+
+    @Override
+    public HeapBudget getHeapBudget() {
+        return HeapBudget.createUnlimited();
     }
 
     @Override

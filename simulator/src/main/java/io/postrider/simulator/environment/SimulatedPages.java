@@ -1,5 +1,6 @@
 package io.postrider.simulator.environment;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -15,8 +16,20 @@ public final class SimulatedPages implements PageAllocator {
     private final int pageBytes;
     private final Set<ByteBuffer> allocatedPages = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    private final HeapBudget heapBudget;
+
     public SimulatedPages(int pageBytes) {
+        this(pageBytes, HeapBudget.createUnlimited());
+    }
+
+    public SimulatedPages(int pageBytes, HeapBudget heapBudget) {
         this.pageBytes = pageBytes;
+        this.heapBudget = heapBudget;
+    }
+
+    @Override
+    public HeapBudget getHeapBudget() {
+        return heapBudget;
     }
 
     public int getAllocatedCount() {

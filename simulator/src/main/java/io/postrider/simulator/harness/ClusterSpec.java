@@ -13,7 +13,18 @@ public record ClusterSpec(
         int siteCount,
         Limits limits,
         NodeSettings settings,
-        int pageBytes) {
+        int pageBytes,
+        long heapBytes) {
+    public ClusterSpec(
+            int machineCount,
+            int nodesPerMachine,
+            int loopCount,
+            int siteCount,
+            Limits limits,
+            NodeSettings settings,
+            int pageBytes) {
+        this(machineCount, nodesPerMachine, loopCount, siteCount, limits, settings, pageBytes, 12L << 30);
+    }
     /** Returns production settings, except that log segments and pages are small. */
     public static ClusterSpec ofMachines(int machineCount) {
         NodeSettings defaults = NodeSettings.DEFAULT;
@@ -37,12 +48,19 @@ public record ClusterSpec(
                 maxBacklogBytes,
                 maxOutboxBytes,
                 idleChannelMinutes);
-        return new ClusterSpec(machineCount, nodesPerMachine, loopCount, siteCount, newLimits, settings, pageBytes);
+        return new ClusterSpec(
+                machineCount, nodesPerMachine, loopCount, siteCount, newLimits, settings, pageBytes, heapBytes);
+    }
+
+    public ClusterSpec withHeapBytes(long byteCount) {
+        return new ClusterSpec(
+                machineCount, nodesPerMachine, loopCount, siteCount, limits, settings, pageBytes, byteCount);
     }
 
     public ClusterSpec withShardSettings(ShardSettings shard) {
         NodeSettings newSettings =
                 new NodeSettings(shard, settings.replication(), settings.repairDelayMs(), settings.warmUpMs());
-        return new ClusterSpec(machineCount, nodesPerMachine, loopCount, siteCount, limits, newSettings, pageBytes);
+        return new ClusterSpec(
+                machineCount, nodesPerMachine, loopCount, siteCount, limits, newSettings, pageBytes, heapBytes);
     }
 }

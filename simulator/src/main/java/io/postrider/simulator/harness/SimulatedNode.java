@@ -1,5 +1,6 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -39,6 +40,7 @@ public final class SimulatedNode {
     private @Nullable NodeRuntime runtime;
     private SimulatedPages pages;
     private NodeInfo info;
+    private long liveHeapBytes;
 
     SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, NodeInfo info, String label) {
         this.cluster = cluster;
@@ -89,6 +91,11 @@ public final class SimulatedNode {
         return engines;
     }
 
+    /** Sets what the node measures as the live data in its heap. */
+    public void setLiveHeapBytes(long byteCount) {
+        liveHeapBytes = byteCount;
+    }
+
     public SimulatedPages getPages() {
         return pages;
     }
@@ -108,7 +115,7 @@ public final class SimulatedNode {
         SimulatedProcess started = new SimulatedProcess(cluster.getScheduler(), machine.getHost(), label);
         process = started;
         ClusterSpec spec = cluster.getSpec();
-        pages = new SimulatedPages(spec.pageBytes());
+        pages = new SimulatedPages(spec.pageBytes(), new HeapBudget(spec.heapBytes(), () -> liveHeapBytes));
         List<LoopEnvironment> loops =
                 disks.stream().map(disk -> createLoop(started, disk)).toList();
         cluster.getNetwork().listen(info, List.copyOf(endpoints));

@@ -60,6 +60,26 @@ class OutboxLimitsTest {
         assertThat(alerts.events).hasSize(1);
     }
 
+    @Test
+    void statusNamesACycleThatMultipliesMessagesUntilAForcedDelete() {
+        cluster.await(
+                scenario.operator.attachGroup(Selector.of("alerts"), HandlerRuntime.defineGroup("echo", "version 1")));
+        cluster.getHandlers().setBehavior(run -> {
+            for (int count = 0; count < 2 && run.getInvocation().message() != null; count++) {
+                scenario.history.emitMessage(run, run.getInvocation().mailbox().equals("rig") ? "alerts" : "rig", 0);
+            }
+        });
+        scenario.openStream("rig");
+        scenario.scheduler.runFor(5000);
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons().getFirst())
+                .startsWith("the cycle of sends 'alerts' -> 'rig' -> 'alerts' is stalled");
+
+        cluster.await(scenario.operator.deleteMailbox(Selector.of("alerts"), true));
+        cluster.waitUntil("the outbox is empty", () -> source.state.getOutboxBytes() == 0);
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons())
+                .noneMatch(reason -> reason.contains("cycle"));
+    }
+
     private void handleOneMessage(Consumer<Run> handler) {
         cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().message() != null

@@ -1,0 +1,126 @@
+package io.postrider.core.heap;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which state may grow on a node, before an exhausted heap halts one replica after another. It is thread-safe.
+ * Only leaders consult it, before they propose, so it never affects how a log entry applies.
+ */
+public final class HeapBudget {
+    /** A reference in an inbox, whose array is at least half full. */
+    public static final int EVENT_BYTES = 16;
+
+    private static final long MIN_BACKLOG_COUNT = 16;
+    private static final long UNLIMITED_HEAP_BYTES = 1L << 50;
+
+    /** During a shortage, state may grow only while it is this many times smaller than the remaining allowance. */
+    private static final int ALLOWANCE_FACTOR = 8;
+
+    /** The retained events of all replicas. */
+    public final SharedQuota backlogs = new SharedQuota();
+
+    /** The outboxes and dead letters of the mailboxes that this node leads. */
+    public final SharedQuota outboxes = new SharedQuota();
+
+    private final long maxHeapBytes;
+    private final LongSupplier liveBytesEstimator;
+
+    private volatile long liveBytes;
+    private volatile long backlogLimitBytes;
+    private long allowanceBytes;
+
+    /** {@code liveBytesEstimator} is called often, and must not count garbage. */
+    public HeapBudget(long maxHeapBytes, LongSupplier liveBytesEstimator) {
+        this.maxHeapBytes = maxHeapBytes;
+        this.liveBytesEstimator = liveBytesEstimator;
+        backlogLimitBytes = getMaxStateBytes();
+    }
+
+    public static HeapBudget createUnlimited() {
+        return new HeapBudget(UNLIMITED_HEAP_BYTES, () -> 0);
+    }
+
+    /** Returns null unless the heap is too full for new mailboxes and groups. */
+    public @Nullable Failure checkSpace() {
+        return detectShortage() ? new Failure(ErrorCode.LIMIT_EXCEEDED, describeShortage()) : null;
+    }
+
+    /**
+     * Returns null if one briefcase, or one collection of timers, channels or subscriptions, may change its size to
+     * {@code byteCount}, and otherwise the reason. During a shortage the largest are refused first.
+     */
+    public @Nullable String reserveSpace(long previousByteCount, long byteCount) {
+        if (byteCount > Math.max(previousByteCount, getMaxStateBytes())) {
+            return "the limit on this node is " + getMaxStateBytes() + " bytes, a fifth of its heap";
+        }
+        return byteCount == previousByteCount || !detectShortage() || takeAllowance(previousByteCount, byteCount)
+                ? null
+                : describeShortage();
+    }
+
+    /**
+     * Returns the number of retained events above which a mailbox must refuse messages. Outboxes get more, so that
+     * outside senders stop first and a cycle of mailboxes can drain.
+     */
+    public long getMaxBacklogCount(boolean isForOutbox) {
+        detectShortage();
+        long limitBytes = isForOutbox ? backlogLimitBytes / 8 * 9 : backlogLimitBytes;
+        return Math.max(MIN_BACKLOG_COUNT, backlogs.computeShareBytes(limitBytes) / EVENT_BYTES);
+    }
+
+    /** The limit leaves space for the copies in send buffers, and for the outboxes of the shards that this node follows. */
+    public long getMaxOutboxBytes() {
+        return outboxes.computeShareBytes(maxHeapBytes / 32);
+    }
+
+    /** A node may hold a briefcase encoded, decoded, in a move and in a response at the same time. */
+    private long getMaxStateBytes() {
+        return maxHeapBytes / 5;
+    }
+
+    public long getMaxLiveBytes() {
+        return maxHeapBytes / 3 * 2;
+    }
+
+    private boolean detectShortage() {
+        long estimateBytes = liveBytesEstimator.getAsLong();
+        if (estimateBytes != liveBytes) {
+            adoptEstimate(estimateBytes);
+        }
+        return estimateBytes > getMaxLiveBytes();
+    }
+
+    private synchronized void adoptEstimate(long estimateBytes) {
+        boolean wasShort = liveBytes > getMaxLiveBytes();
+        if (!wasShort || estimateBytes < maxHeapBytes / 5 * 4) {
+            allowanceBytes = getFullAllowanceBytes();
+        }
+        if (estimateBytes <= getMaxLiveBytes()) {
+            backlogLimitBytes = getMaxStateBytes();
+        } else if (!wasShort) {
+            backlogLimitBytes = Math.clamp(backlogs.getUsedBytes(), maxHeapBytes / 32, getMaxStateBytes());
+        }
+        liveBytes = estimateBytes;
+    }
+
+    private synchronized boolean takeAllowance(long previousByteCount, long byteCount) {
+        if (byteCount > Math.max(previousByteCount, allowanceBytes / ALLOWANCE_FACTOR)) {
+            return false;
+        }
+        allowanceBytes = Math.min(getFullAllowanceBytes(), allowanceBytes + previousByteCount - byteCount);
+        return true;
+    }
+
+    /** A decoded briefcase can be ten times larger than the bytes that count here. */
+    private long getFullAllowanceBytes() {
+        return maxHeapBytes / 256;
+    }
+
+    private String describeShortage() {
+        return "the node's heap holds " + (liveBytes >> 20) + " MiB of live data; the limit is "
+                + (getMaxLiveBytes() >> 20) + " MiB";
+    }
+}

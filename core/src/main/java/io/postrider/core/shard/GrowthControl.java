@@ -1,0 +1,156 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the node's {@link HeapBudget} to the channels, subscriptions, timers and outboxes of one shard. */
+final class GrowthControl {
+    // Estimates of the heap use, with a name of ordinary length and the copy in a snapshot.
+    private static final long CHANNEL_BYTES = 384;
+    private static final long SUBSCRIPTION_BYTES = 256;
+    private static final long TIMER_BYTES = 256;
+
+    /** Every commit and acknowledgement visits all subscriptions of its mailbox. */
+    private static final int MAX_SUBSCRIPTION_COUNT = 10_000;
+
+    /** A move or snapshot encodes the timers of a mailbox in one step. */
+    private static final int MAX_TIMER_COUNT = 1_000_000;
+
+    private static final long MIN_OUTBOX_BYTES = 1024;
+    private static final int PAUSE_CHECK_INTERVAL_MS = 1000;
+
+    final HeapBudget budget;
+
+    private final Leadership leadership;
+    private final long maxOutboxBytes;
+    private final Long2ObjectLinkedOpenHashMap<Mailbox> pausedMailboxes = new Long2ObjectLinkedOpenHashMap<>();
+    private final DeferredTask pauseCheck;
+
+    GrowthControl(Leadership leadership) {
+        this.leadership = leadership;
+        budget = leadership.context.pages().getHeapBudget();
+        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
+        pauseCheck = new DeferredTask(leadership, PAUSE_CHECK_INTERVAL_MS, this::checkPausedMailboxes);
+    }
+
+    /** Returns null unless {@code operation} would add state for which there is no space. */
+    @Nullable
+    Failure checkOperation(Mailbox mailbox, Operation operation) {
+        if (operation instanceof Operation.OpenChannel open && mailbox.channels.findBySender(open.sender()) == null) {
+            return reserveElement(mailbox, "channels", mailbox.channels.asList().size(), CHANNEL_BYTES);
+        }
+        if (operation instanceof Operation.OpenSubscription open && mailbox.findSubscription(open.name()) == null) {
+            int count = mailbox.subscriptions.size();
+            return count < MAX_SUBSCRIPTION_COUNT
+                    ? reserveElement(mailbox, "subscriptions", count, SUBSCRIPTION_BYTES)
+                    : new Failure(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "
+                                    + MAX_SUBSCRIPTION_COUNT);
+        }
+        return operation instanceof Operation.AttachGroups ? budget.checkSpace() : null;
+    }
+
+    /** Returns {@code result}, or a failure of the task's commit if there is no space for the timers that it adds. */
+    TaskResult checkTimers(Group group, WorkBatch.Task task, TaskResult result) {
+        if (!(result instanceof TaskResult.Committed committed) || !hasTimerEffect(committed.effects())) {
+            return result;
+        }
+        int previousCount = group.getTimers().size();
+        int count = previousCount + countAddedTimers(group, committed.effects());
+        String reason = count > Math.max(previousCount, MAX_TIMER_COUNT)
+                ? "the limit is " + MAX_TIMER_COUNT
+                : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
+        return reason == null
+                ? result
+                : new TaskResult.Failed(
+                        result.taskIndex(), task.runCount, "the group cannot have " + count + " timers: " + reason, "");
+    }
+
+    /** Returns the size of the outbox and the dead letters above which the groups of a mailbox pause. */
+    long getOutboxLimitBytes() {
+        return Math.min(maxOutboxBytes, Math.max(MIN_OUTBOX_BYTES, budget.getMaxOutboxBytes()));
+    }
+
+    boolean isPaused(Mailbox mailbox) {
+        long byteCount = mailbox.getUndeliveredBytes();
+        return byteCount > maxOutboxBytes || (byteCount > MIN_OUTBOX_BYTES && byteCount > getOutboxLimitBytes());
+    }
+
+    /** Schedules a paused mailbox again later, because its limit rises when the outboxes of other mailboxes drain. */
+    void recordPause(Mailbox mailbox) {
+        if (mailbox.getUndeliveredBytes() <= maxOutboxBytes) {
+            pausedMailboxes.put(mailbox.id, mailbox);
+            pauseCheck.request();
+        }
+    }
+
+    void onMailboxChanged(Mailbox mailbox) {
+        chargeOutbox(mailbox, mailbox.getUndeliveredBytes());
+    }
+
+    void onMailboxRemoved(Mailbox mailbox) {
+        chargeOutbox(mailbox, 0);
+        pausedMailboxes.remove(mailbox.id);
+    }
+
+    private void chargeOutbox(Mailbox mailbox, long byteCount) {
+        if (byteCount != mailbox.chargedOutboxBytes) {
+            budget.outboxes.addUsedBytes(byteCount - mailbox.chargedOutboxBytes);
+            mailbox.chargedOutboxBytes = byteCount;
+        }
+    }
+
+    private void checkPausedMailboxes() {
+        List<Mailbox> mailboxes = List.copyOf(pausedMailboxes.values());
+        pausedMailboxes.clear();
+        mailboxes.forEach(leadership.state.listener::onMailboxChanged);
+    }
+
+    private @Nullable Failure reserveElement(Mailbox mailbox, String kind, int count, long elementBytes) {
+        String reason = budget.reserveSpace(elementBytes * count, elementBytes * (count + 1));
+        return reason == null
+                ? null
+                : new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "mailbox '" + mailbox.name + "' has " + count + " " + kind + " and no space for another: "
+                                + reason);
+    }
+
+    private static boolean hasTimerEffect(List<Effect> effects) {
+        for (int index = 0; index < effects.size(); index++) {
+            if (effects.get(index) instanceof Effect.SetTimer || effects.get(index) instanceof Effect.CancelTimer) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int countAddedTimers(Group group, List<Effect> effects) {
+        Map<String, Boolean> isSetByName = new HashMap<>();
+        for (Effect effect : effects) {
+            if (effect instanceof Effect.SetTimer timer) {
+                isSetByName.put(timer.name(), true);
+            } else if (effect instanceof Effect.CancelTimer timer) {
+                isSetByName.put(timer.name(), false);
+            }
+        }
+        int addedCount = 0;
+        for (Map.Entry<String, Boolean> entry : isSetByName.entrySet()) {
+            addedCount += Boolean.compare(entry.getValue(), group.hasTimer(entry.getKey()));
+        }
+        return addedCount;
+    }
+}

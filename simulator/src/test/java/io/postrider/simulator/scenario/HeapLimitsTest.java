@@ -1,0 +1,145 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedNode;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** State that grows without end on nodes with a tiny heap. */
+class HeapLimitsTest {
+    private static final int HEAP_BYTES = 128 << 10;
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(HEAP_BYTES));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+
+    @Test
+    void longBacklogIsRefusedUntilItDrainsWhileOtherMailboxesContinue() {
+        MailboxHistory unread = scenario.createMailbox("unread", scenario.getMachine(0));
+        SendStream stream = scenario.openStream("unread");
+        scenario.startTraffic(stream, 1000);
+        cluster.waitUntil("a send is refused", () -> scenario.countRefusals(Reason.BACKLOG_FULL) > 0);
+        scenario.stopTraffic();
+
+        assertThat(unread.state.inbox.getEventCount() * HeapBudget.EVENT_BYTES)
+                .isBetween(HEAP_BYTES / 8L, HEAP_BYTES / 5L);
+        assertThat(listReasons()).singleElement().asString().contains("'unread'", "the node's heap allows");
+        scenario.sendMessages(scenario.openStream("rig"), 10);
+
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("unread"), HandlerRuntime.defineGroup("reader", "version 1")));
+        scenario.finishAndCheck();
+        assertThat(unread.getGroup("reader").countRuns(Handler.MESSAGE)).isEqualTo(stream.messages.size());
+    }
+
+    @Test
+    void newChannelsWaitForTheEndOfAShortage() {
+        MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(1), "reader");
+        SendStream established = scenario.openStream("alerts");
+        SimulatedNode node = cluster.findLeader(alerts.shardId).getNode();
+        node.setLiveHeapBytes(HEAP_BYTES / 10 * 9);
+
+        setMessageHandler(run -> scenario.history.emitMessage(run, "alerts", 20));
+        scenario.openStream("rig");
+        scenario.openSender(null).getStream("alerts").sendMessage(20);
+        scenario.sendMessages(established, 1);
+        scenario.scheduler.runFor(3000);
+        assertThat(alerts.state.channels.asList()).hasSize(1);
+        assertThat(listReasons())
+                .singleElement()
+                .asString()
+                .contains(node.getInfo().getName(), "refuses new state");
+
+        node.setLiveHeapBytes(0);
+        scenario.finishAndCheck();
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+        assertThat(alerts.getGroup("reader").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    @Test
+    void groupsPauseWhileOtherOutboxesFillTheQuotaAndThenResume() {
+        MailboxHistory failing = scenario.createMailbox("failing", scenario.getMachine(0), "check");
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                scenario.history.emitMessage(
+                        run, "missing", run.getInvocation().mailbox().equals("rig") ? 1100 : HEAP_BYTES / 32);
+            }
+        });
+        scenario.openStream("failing");
+        SendStream stream = scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        scenario.sendMessages(stream, 1);
+        scenario.scheduler.runFor(1500);
+        assertThat(rig.state.getDeadLetters()).hasSize(1);
+        assertThat(listReasons())
+                .anyMatch(reason -> reason.matches("mailbox 'rig'.*paused.*the node's heap allows 1024"));
+
+        cluster.await(scenario.operator.deleteMailbox(Selector.of(failing.state.name), true));
+        cluster.waitUntil("the group resumes", () -> rig.state.getDeadLetters().size() == 2);
+    }
+
+    @Test
+    void timersWithNewNamesSuspendTheGroupAtTheLimit() {
+        SendStream stream = scenario.openStream("rig");
+        setMessageHandler(run -> {
+            for (int index = 0; index < 60; index++) {
+                run.emitEffect(new Effect.SetTimer(stream.messages.size() + "/" + index, 3_600_000, false));
+            }
+        });
+        scenario.waitUntilHandled("rig");
+        for (int count = 0; count < 2; count++) {
+            scenario.sendMessages(stream, 1);
+            scenario.scheduler.runFor(500);
+        }
+        assertThat(rig.state.groups[0].getTimers()).hasSize(60);
+        assertThat(listReasons()).singleElement().asString().contains("suspended", "120 timers", "a fifth of its heap");
+    }
+
+    @Test
+    void routesToDeletedMailboxesAreRemoved() {
+        SendStream stream = scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        for (int index = 0; index < 60; index++) {
+            String name = "session/" + index;
+            scenario.createMailbox(name, scenario.getMachine(index % 3), "reader");
+            setMessageHandler(run -> scenario.history.emitMessage(run, name, 0));
+            scenario.sendMessages(stream, 1);
+            scenario.waitUntilHandled("rig");
+            if (index > 0) {
+                cluster.await(scenario.operator.deleteMailbox(Selector.of(name), false));
+            }
+        }
+        scenario.finishAndCheck();
+        assertThat(rig.state.getRoutes())
+                .extracting(route -> route.destination)
+                .hasSizeLessThan(20)
+                .contains("session/0");
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+    }
+
+    private List<String> listReasons() {
+        return cluster.await(scenario.operator.getStatus()).reasons();
+    }
+
+    private void setMessageHandler(Consumer<Run> handler) {
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().mailbox().equals("rig")) {
+                handler.accept(run);
+            }
+        });
+    }
+}
