@@ -104,6 +104,8 @@ class Sender:
             raise PostriderError("INVALID_ARGUMENT", "the sender is closed")
         channel = self._channels.get(mailbox)
         if channel is None or (not channel.bodies and channel.has_failed()):
+            if not isinstance(mailbox, str):
+                raise TypeError(f"mailbox is {mailbox!r}; expected a str")
             channel = self._channels[mailbox] = Channel(mailbox)
             self._schedule_channel(channel)
         elif channel.error and channel.has_failed():

@@ -54,6 +54,7 @@ class ClusterTest(ClientTestCase):
 
     def test_failed_mailbox_does_not_affect_the_others(self) -> None:
         sender = self.client.open_sender("mixed")
+        self.assertRaisesRegex(TypeError, "expected a str", sender.send, b"python/mixed", 1)
         sender.send("python/missing", 1)
         sender.send("python/mixed", 1)
         self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND", sender.close)

@@ -113,7 +113,7 @@ public final class DemoCommand implements Callable<Integer> {
                         """
 
                 Messages  %,d from %,d devices at %d sites
-                Changes   one check attached, one replaced and %,d mailboxes moved, all live
+                Changes   one check attached, one replaced and %,d mailboxes moved, %s
                 Crash     machine-%d killed after %,d messages
                 Verdicts  %,d passed, %,d failed
                 Result    %s
@@ -124,6 +124,7 @@ public final class DemoCommand implements Callable<Integer> {
                         IntStream.range(0, rigCount)
                                 .filter(rig -> fleet.getSiteIndex(rig) != 0)
                                 .count(),
+                        sentCountAtKill < devices.getTotalCount() ? "all live" : "but the devices finished first",
                         KILLED_MACHINE_INDEX,
                         sentCountAtKill,
                         rigCount - checker.getFailedCount(),
