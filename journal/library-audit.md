@@ -13,6 +13,7 @@ GraalJS 25.0.3, and used the product from a clean clone with about 150 ordinary 
 | Netty | A listener on `register()` runs before the channel's first event. | A listener added to a completed future runs as a later task. | A connection that closed in between had an empty pipeline, and the exception halted the node. | Use: one of five nodes died on a busy machine. Connecting and resetting in a loop reproduced it in 0.4 s. |
 | GraalJS | An array's elements are in its storage. | `Object.defineProperty` moves an element into the shape. | The element became a hole in a message. | 51 expressions, each passed through a briefcase, a handler's send and a script's send |
 | GraalJS | A plain object is a `JSOrdinaryObject`. | `match.groups` has a class of its own. | It could not be sent or stored. | Use |
+| systemd | `/dev/shm` outlives the service. | `DynamicUser` implies `RemoveIPC`. | With one machine down, a process restart on a second would have stopped their shards. The corrected unit was not run. | Reading `systemd.exec(5)` |
 | JDK | A full disk says "No space left" or has no usable bytes. | A user quota does neither. | The node would halt. The fix has no test, which would need a quota. | Reading |
 | JDK | `Files.createDirectories` is enough for a local cluster. | It does not sync the parent. | None seen | Reading |
 | JDK | An `IOException` explains itself. | The common ones carry only a path. | Errors showed class names. | Use |
