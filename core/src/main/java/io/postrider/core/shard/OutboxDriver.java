@@ -167,17 +167,14 @@ final class OutboxDriver {
                         requestId,
                         new Operation.DetachGroup(detach.group(), detach.force(), false),
                         onResult);
-            // Waiting for the deletion could deadlock, because a deletion waits for the mailbox's outbox.
-            case Effect.DeleteMailbox delete ->
-                executeOnBoundTarget(
-                        source,
-                        delete.mailbox(),
-                        RequestId.NONE,
-                        new Operation.Delete(delete.force(), false),
-                        (_, result) -> callback.accept(
-                                result instanceof Failure failure && failure.code() != ErrorCode.MAILBOX_NOT_FOUND
-                                        ? failure
-                                        : null));
+            case Effect.DeleteMailbox delete -> {
+                // A mailbox cannot await its own deletion, which waits for its outbox.
+                Operation operation =
+                        new Operation.Delete(delete.force(), !delete.mailbox().equals(source.name));
+                DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
+                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), RequestId.NONE, operation, wait));
+                yield wait.call;
+            }
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
     }

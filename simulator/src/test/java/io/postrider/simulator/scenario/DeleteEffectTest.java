@@ -1,0 +1,65 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A message to {@code parent} makes it delete {@code child}, create it again and send to it. */
+class DeleteEffectTest {
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withQueueLimits(500, 1 << 20, 1000));
+    private final MailboxHistory parent = scenario.createMailbox("parent", scenario.getMachine(0), "check");
+    private final MailboxHistory child = scenario.createMailbox("child", scenario.getMachine(1), "check");
+
+    @Test
+    void laterEffectsWaitUntilTheNameIsFree() {
+        recreateChild(run -> run.setDurationMs(800));
+        scenario.finishAndCheck();
+        assertThat(child.phase).isEqualTo(MailboxHistory.Phase.DELETED);
+        assertThat(parent.state.getDeadLetters()).isEmpty();
+        assertThat(scenario.history.findMailbox("child").events).hasSize(1);
+    }
+
+    @Test
+    void mailboxesCanDeleteEachOther() {
+        recreateChild(run -> run.emitEffect(new Effect.DeleteMailbox("parent", false)));
+        scenario.finishAndCheck();
+        assertThat(List.of(parent.phase, child.phase)).containsOnly(MailboxHistory.Phase.DELETED);
+    }
+
+    @Test
+    void stalledDeletionBecomesADeadLetter() {
+        scenario.createMailbox("full", scenario.getMachine(2));
+        recreateChild(run -> {
+            scenario.history.emitMessage(run, "full", 2000);
+            scenario.history.emitMessage(run, "full", 20);
+        });
+        scenario.waitUntilHandled("parent");
+        assertThat(parent.state.getDeadLetters().getFirst().error().message()).contains("made no progress");
+        assertThat(child.state.deleting).isTrue();
+    }
+
+    private void recreateChild(Consumer<Run> onChildDetach) {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            Invocation invocation = run.getInvocation();
+            if (invocation.handler() == Handler.MESSAGE) {
+                run.emitEffect(new Effect.DeleteMailbox("child", false));
+                run.emitEffect(new Effect.CreateMailbox(new MailboxSpec("child", Target.ANY, List.of(), null)));
+                scenario.history.emitMessage(run, "child", 20);
+            } else if (invocation.handler() == Handler.DETACH
+                    && invocation.mailbox().equals("child")) {
+                onChildDetach.accept(run);
+            }
+        });
+        scenario.openStream("parent");
+    }
+}
