@@ -138,13 +138,20 @@ public final class Compactor {
         }
         long thresholdBytes = getThresholdBytes();
         // A snapshot frees no segment that the busier shards of the store still need.
-        long pinnedLimitBytes = idleTickCount < IDLE_TICKS
+        long pinnedLimitBytes = isActive(stateIndex)
                 ? Math.max(PINNED_BYTES_FACTOR * thresholdBytes, storeThresholdBytes)
                 : getSnapshotBytes() + context.getSettings().maxSegmentBytes();
         return log.getIndex().countBytes(snapshotIndex, stateIndex) > thresholdBytes * jitterPercent / 100
                 || log.countPinnedBytes(snapshotIndex) > pinnedLimitBytes
                 || stateIndex - snapshotIndex > MAX_ENTRY_COUNT
                 || (context.store().isDiskFull() && retryTickCount == 0);
+    }
+
+    /** A shard is idle once it has had no entry for some time, or while the other shards wrote a large amount of log. */
+    private boolean isActive(long stateIndex) {
+        return idleTickCount < IDLE_TICKS
+                && log.countPinnedBytes(stateIndex - 1)
+                        < LOG_BYTES_FACTOR * context.getSettings().snapshotLogBytes();
     }
 
     private void onWritten(@Nullable SnapshotInfo snapshot) {
