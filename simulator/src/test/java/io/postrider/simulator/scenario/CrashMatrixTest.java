@@ -7,6 +7,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
@@ -90,8 +91,8 @@ class CrashMatrixTest {
                 switch (cell.call()) {
                     case MOVE ->
                         scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION))
-                                .thenRun(() -> {})
-                                .exceptionally(error -> checkMoveError(cell, error.getCause()));
+                                .handle((results, error) ->
+                                        checkMoveResult(cell, machines.get(Victim.DESTINATION), results, error));
                     case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
                     case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
                 });
@@ -111,11 +112,23 @@ class CrashMatrixTest {
                 .isEqualTo(stream.acceptedCount);
     }
 
-    /** The mailbox then serves on another replica of the destination's shard, which is not what the caller asked for. */
-    private static Void checkMoveError(Cell cell, Throwable error) {
-        assertThat(cell.victim()).isEqualTo(Victim.DESTINATION);
-        assertThat(((PostriderException) error).getCode()).isEqualTo(ErrorCode.NO_LIVE_NODE);
-        assertThat(((PostriderException) error).getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
+    /**
+     * Each cell has one correct result. If the target machine stops before the arrival is committed, the mailbox arrives
+     * on another replica of its shard. It has then never served on the target, so the call must not succeed.
+     */
+    private static Void checkMoveResult(
+            Cell cell, SimulatedMachine target, Map<String, OperationResult.Located> results, Throwable error) {
+        if (cell.victim() == Victim.DESTINATION
+                && Scenario.MOVE_STEPS.indexOf(cell.step()) < Scenario.MOVE_STEPS.indexOf("ApplyLastChunk")) {
+            assertThat(error).isInstanceOfSatisfying(PostriderException.class, exception -> {
+                assertThat(exception.getCode()).isEqualTo(ErrorCode.NO_LIVE_NODE);
+                assertThat(exception.getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
+            });
+        } else {
+            assertThat(error).isNull();
+            assertThat(results.get(MAILBOX).node().machine()).isEqualTo(target.getName());
+            assertThat(results.get(MAILBOX).location().epoch()).isEqualTo(2);
+        }
         return null;
     }
 
