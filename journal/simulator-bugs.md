@@ -21,8 +21,18 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 15 | 96157 | One disk was lost and another machine rebooted. The leader appended the removal of the rebooted voter, and no replica could be elected, even after `recover --trust-disks`. | A late duplicate of a response made the lost voter look alive 2.7 s after its death. But any removal that leaves two voters has this risk. | A voter is removed only after its successor votes. Duplicates no longer count as responses. |
 | 16 | 87, 335, 487 (0.5%, once machines could be destroyed during other faults) | `recover --trust-disks` did not revive a shard. | The rebooted replica had an answer from the leader before that was lost, and kept waiting for its uncommitted entries. | Trusting a disk drops the answers of silent peers. |
 
-Bugs 9 to 14 each occurred once in more than 80,000 seeds. Each fix was applied alone to the failing commit, and the seed
-then passed. They have no scripted test yet.
+Bugs 9 to 14 each occurred once in more than 80,000 seeds. With one fix reverted, its scripted test fails:
+
+| # | Test | Failure without the fix |
+|---|---|---|
+| 9 | `StaleCatalogTest.drainWaitsForAVoterWhosePromotionWasNotReported` | The drained machine still votes in four shards. |
+| 10 | `DeliveryFaultsTest.retransmissionsOfAPendingBatchAreNotLogged` | One batch makes two entries. |
+| 11 | `BackoffTest` | 60 messages take 26 s; the limit is 3 s. |
+| 12 | `StaleCatalogTest.recoveryStartsAlthoughNoNodeHasCachedTheTopology` | `recover` times out. |
+| 13 | `StaleCatalogTest.newShardAvoidsADrainingFollower` | `drain` times out. |
+| 14 | `StaleCatalogTest.recoveryStartsAlthoughTheOnlySeedHasAnEmptyDisk` | `recover` times out. |
+| 15 | `MembershipFaultsTest` | 10 of 27 cases fail if a silent voter is removed first, and 3 without joint quorums. |
+| 16 | `RestartRuleTest.trustedDiskDoesNotWaitForTheUncommittedEntriesOfALostLeader` | Nothing commits. |
 
 Two more came from writing down the fault model, before the first run:
 

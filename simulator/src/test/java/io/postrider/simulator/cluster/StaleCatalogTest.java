@@ -1,0 +1,100 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.server.node.NodeRuntime;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code drain} and {@code recover} while the catalog, or the nodes' copy of it, lacks a recent change. */
+class StaleCatalogTest {
+    private final ClusterFixture fixture = new ClusterFixture(1, 1, 1);
+    private final SimulatedCluster cluster = fixture.cluster;
+
+    @Test
+    void drainWaitsForAVoterWhosePromotionWasNotReported() {
+        startCluster(4, 3);
+        dropRequests(ClusterRequest.ReportMembership.class);
+        SimulatedMachine added = fixture.addSite("site-0", 1).getFirst();
+        added.start();
+        cluster.waitUntil(
+                "the new machine votes", () -> !listVotingShardIds(added).isEmpty());
+        fixture.await(fixture.getOperator().drain(Target.ofMachine(added.getName())));
+        assertThat(listVotingShardIds(added)).isEmpty();
+    }
+
+    @Test
+    void newShardAvoidsADrainingFollower() {
+        startCluster(4, 3);
+        fixture.getMachine(1).kill();
+        SimulatedMachine added = fixture.addSite("site-0", 1).getFirst();
+        added.start();
+        NodeRuntime runtime = added.getNodes().getFirst().getRuntime();
+        fixture.runFor(2000);
+        assertThat(runtime.getWaitReason()).contains("first election");
+        fixture.await(fixture.getOperator().drain(Target.ofMachine("machine-0")));
+        cluster.waitUntil("the new node serves", runtime::isServing);
+    }
+
+    @Test
+    void recoveryStartsAlthoughNoNodeHasCachedTheTopology() {
+        dropRequests(ClusterRequest.ReadTopology.class);
+        fixture.setSeeds(fixture.addSite("site-0", 3));
+        cluster.startMachines();
+        cluster.waitUntilReplicated();
+        fixture.getMachine(0).destroy();
+        rebootAndRecover();
+    }
+
+    @Test
+    void recoveryStartsAlthoughTheOnlySeedHasAnEmptyDisk() {
+        startCluster(3, 1);
+        fixture.getMachine(0).installEmptyDisk();
+        fixture.getMachine(0).start();
+        rebootAndRecover();
+    }
+
+    private void startCluster(int machineCount, int seedCount) {
+        fixture.setSeeds(fixture.addSite("site-0", machineCount).subList(0, seedCount));
+        cluster.startMachines();
+        fixture.waitUntilSettled();
+    }
+
+    /** Uses a new client, which has no cached topology. */
+    private void rebootAndRecover() {
+        fixture.getMachine(1).cutPower();
+        fixture.getMachine(1).start();
+        assertThat(fixture.await(cluster.addClient(Role.OPERATOR).operations().recover(RecoveryMode.TRUST_DISKS)))
+                .contains(ShardIds.CATALOG);
+    }
+
+    private void dropRequests(Class<? extends Request> requestClass) {
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !requestClass.isInstance(
+                                RequestFrame.CODEC.decode(frame).request()));
+    }
+
+    /** Returns the shards whose leader is on another machine and has a voter on {@code machine}. */
+    private List<Integer> listVotingShardIds(SimulatedMachine machine) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.getMachine() != machine)
+                .flatMap(node -> node.getReplicas().stream())
+                .filter(replica -> replica.getLeaderTerm() > 0
+                        && ClusterFixture.getInfo(machine)
+                                .isIn(replica.getReplica().getMembership().voters()))
+                .map(ObservedReplica::getShardId)
+                .toList();
+    }
+}
