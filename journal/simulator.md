@@ -68,5 +68,9 @@ the copy was accepted 110 ms later, the mailbox was deleted, and the client repo
 
 TCP cannot do this: a second copy always comes from a retransmission, which the client counts and which makes the
 outcome unknown. Treating every refusal as unknown would turn an outbox's first send to a recreated mailbox into a dead
-letter. A duplicate filter on the server would never match in production. So the simulator keeps copying requests, which
-stands in cheaply for retransmissions, and the checker exempts exactly the copied messages from this one check.
+letter. So the checker at first exempted the copied messages, which was a loosened test.
+
+The exemption is gone. A replica now remembers its responses to recent batches, by connection and call id, and gives a copy
+the same response. A copy of an accepted batch still goes through the log, so the sequence check remains the only defence
+against double delivery and the simulator keeps exercising it. Numbering each transmission would make the filter exact,
+but released clients reuse one id for their retransmissions.

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ArrivalServer {
     private static final long AUDIT_INTERVAL_MS = 3000;
 
+    /** Replicas poll their free space, so a move that starts just after space was freed waits for their next reports. */
+    private static final long SPACE_CHECK_DELAY_MS = 1000;
+
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
     private final DeferredTask audit;
@@ -36,6 +39,14 @@ final class ArrivalServer {
     }
 
     void onReserve(DataRequest.Reserve request, Consumer<Response> responder) {
+        if (leadership.log.isDiskFull()) {
+            leadership.schedule(SPACE_CHECK_DELAY_MS, () -> checkReservation(request, responder));
+        } else {
+            checkReservation(request, responder);
+        }
+    }
+
+    private void checkReservation(DataRequest.Reserve request, Consumer<Response> responder) {
         if (refuseIfDiskFull(responder)) {
             return;
         }

@@ -78,7 +78,7 @@ final class AppendBatch {
             DataResponse.RunRefusal refusal = refusals.isEmpty() ? null : refusals.get(index);
             long inDoubtSequence = retransmitted ? lastSequences[index] : 0;
             if (response instanceof Failure failure) {
-                channel.finishRun(0, inDoubtSequence);
+                channel.finishRun(0, failure.pending() ? lastSequences[index] : inDoubtSequence);
                 channel.onBatchFailed(attempts[index], failure);
             } else if (refusal != null) {
                 channel.finishRun(refusal.lastSequence(), inDoubtSequence);

@@ -5,9 +5,11 @@ import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
@@ -28,6 +30,7 @@ final class HostedShard implements StateMachine {
     private final ShardService service;
     private final AddressBook addresses;
     private final Runnable leadershipListener;
+    private final RecentResponses recentResponses = new RecentResponses();
     private Set<Consumer<Response>> openResponders = new LinkedHashSet<>();
     private boolean isLeader;
 
@@ -47,18 +50,32 @@ final class HostedShard implements StateMachine {
             responder.accept(createRedirect());
             return;
         }
+        Response refusal = request instanceof DataRequest.Append ? recentResponses.findRefusal(responder) : null;
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
         Set<Consumer<Response>> termResponders = openResponders;
         if (termResponders.size() == MAX_TRACKED_REQUESTS) {
             termResponders.remove(termResponders.iterator().next());
         }
         if (!termResponders.add(responder) && request instanceof DataRequest.Append) {
             // Logging each retransmission of a batch that is still pending would keep a slow log from ever catching up.
+            if (replica.isDiskFull()) {
+                responder.accept(new Failure(
+                        ErrorCode.DISK_FULL,
+                        "shard " + replica.getShardId() + " cannot write its log, because a disk is full",
+                        true));
+            }
             return;
         }
         service.onRequest(request, role, response -> {
             if (termResponders == openResponders) {
                 termResponders.remove(responder);
-                responder.accept(response);
+                responder.accept(
+                        response instanceof DataResponse.Appended appended
+                                ? recentResponses.recordResponse(responder, appended)
+                                : response);
             }
         });
     }

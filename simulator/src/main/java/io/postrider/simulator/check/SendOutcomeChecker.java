@@ -14,10 +14,8 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** P5: every send gets an answer, the answer is true, and only a documented cause makes it a final refusal. */
@@ -25,15 +23,8 @@ final class SendOutcomeChecker extends Checker {
     /** For a handler's send, the mailbox that certainly had the destination's name when the send was committed. */
     private final Map<SentMessage, MailboxHistory> expectedDestinations = new HashMap<>();
 
-    /**
-     * A sender reports "not applied" once each of its transmissions was refused. That relies on TCP delivering a
-     * transmission at most once, so it says nothing about the messages that the simulated network copied.
-     */
-    private final Set<Integer> duplicatedIds = new HashSet<>();
-
     SendOutcomeChecker(SimulatedCluster cluster, History history) {
         super(Property.P5, cluster, history);
-        cluster.getNetwork().setDuplicateRequestListener(frame -> SentMessage.findIds(frame, duplicatedIds::add));
     }
 
     @Override
@@ -42,13 +33,15 @@ final class SendOutcomeChecker extends Checker {
                 message.outcome != SentMessage.Outcome.ACKNOWLEDGED || message.acceptance != null,
                 () -> message + " was acknowledged, but no mailbox accepted it");
         require(
-                !isReportedAsNotApplied(message) || message.acceptance == null,
+                message.outcome != SentMessage.Outcome.REFUSED || message.acceptance == null,
                 () -> message + " was accepted and reported as not applied");
     }
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
-        require(!isReportedAsNotApplied(message), () -> message + " was accepted after it was reported as not applied");
+        require(
+                message.outcome != SentMessage.Outcome.REFUSED,
+                () -> message + " was accepted after it was reported as not applied");
     }
 
     @Override
@@ -64,10 +57,6 @@ final class SendOutcomeChecker extends Checker {
         };
         require(isJustified, () -> stream + " to " + stream.mailbox + " failed without a cause: " + failure);
         cluster.getCoverage().count("send failure " + failure.code());
-    }
-
-    private boolean isReportedAsNotApplied(SentMessage message) {
-        return message.outcome == SentMessage.Outcome.REFUSED && !duplicatedIds.contains(message.id);
     }
 
     private boolean mayBeFenced(SenderHistory sender) {

@@ -84,10 +84,10 @@ final class Link implements Peer {
             congestionEndNanos = scheduler.getNowNanos() + random.nextLong(MAX_CONGESTION_NANOS);
         }
         if (scheduler.drawChance(faults.duplication())) {
-            scheduleDuplicate(deliveryNanos + random.nextLong(MAX_REORDERING_NANOS), type, frameParts);
+            scheduleDelivery(deliveryNanos + random.nextLong(MAX_REORDERING_NANOS), type, frameParts);
         }
         if (scheduler.drawChance(faults.lateDelivery())) {
-            scheduleDuplicate(
+            scheduleDelivery(
                     deliveryNanos + scheduler.drawLogUniform(MAX_REORDERING_NANOS, MAX_LATE_DELIVERY_NANOS),
                     type,
                     frameParts);
@@ -98,13 +98,6 @@ final class Link implements Peer {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, deliveryNanos);
             scheduleDelivery(lastDeliveryNanos, type, frameParts);
         }
-    }
-
-    private void scheduleDuplicate(long timeNanos, FrameType type, Slice[] parts) {
-        if (type == FrameType.REQUEST) {
-            source.network.duplicateRequestListener.accept(concatenateParts(parts));
-        }
-        scheduleDelivery(timeNanos, type, parts);
     }
 
     /** The parts are read at delivery, which exposes a sender that modifies a slice after sending it. */

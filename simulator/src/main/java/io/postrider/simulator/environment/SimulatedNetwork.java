@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts, listening addresses and link conditions of a simulation. */
@@ -15,7 +14,6 @@ public final class SimulatedNetwork {
     final Scheduler scheduler;
     NetworkFaults faults = NetworkFaults.NONE;
     long latencyNanos = 200_000;
-    Consumer<Slice> duplicateRequestListener = _ -> {};
 
     private final List<FrameFilter> filters = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
@@ -63,11 +61,6 @@ public final class SimulatedNetwork {
     /** Sets the minimum one-way delay. Each frame takes up to twice as long. */
     public void setLatencyNanos(long latencyNanos) {
         this.latencyNanos = latencyNanos;
-    }
-
-    /** Reports each request that the network copies without its sender's knowledge. */
-    public void setDuplicateRequestListener(Consumer<Slice> listener) {
-        duplicateRequestListener = listener;
     }
 
     public void addFilter(FrameFilter filter) {

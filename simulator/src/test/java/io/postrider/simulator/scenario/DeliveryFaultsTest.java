@@ -88,10 +88,8 @@ class DeliveryFaultsTest {
 
     @Test
     void retryAfterEveryRetentionPeriodIsNotAcceptedAgain() {
-        List<Runnable> oldRequests = new ArrayList<>();
         SenderHistory sender = scenario.openSender("probe");
-        cluster.getNetwork()
-                .addFilter((from, _, _, _, delivery) -> from != sender.client.endpoint() || oldRequests.add(delivery));
+        List<Runnable> oldRequests = recordRequests(sender);
         SendStream idle = sender.getStream(MAILBOX);
         scenario.sendMessages(idle, 2);
         scenario.scheduler.runFor(2L * IDLE_CHANNEL_SWEEPS * SWEEP_PERIOD_MS);
@@ -128,6 +126,49 @@ class DeliveryFaultsTest {
         scenario.sendMessages(stream, 1);
         scenario.finishAndCheck();
         assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(3);
+    }
+
+    @Test
+    void copyOfARefusedBatchIsRefusedToo() {
+        MailboxHistory alerts = scenario.createMailbox("alerts", owner);
+        SendStream refused = scenario.openStream("alerts");
+        refused.sendMessage(3000);
+        scenario.waitUntilAnswered(refused);
+        List<Runnable> copies = recordRequests(refused.sender);
+        SentMessage message = refused.sendMessage(20);
+        cluster.waitUntil("the backlog is full", () -> scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL) > 0);
+        refused.sender.client.process().pause();
+
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("alerts"), HandlerRuntime.defineGroup("reader", "version 1")));
+        scenario.waitUntilHandled("alerts");
+        assertThat(alerts.state.inbox.getByteCount()).isZero();
+        copies.forEach(Runnable::run);
+        scenario.scheduler.runFor(50);
+        cluster.await(scenario.operator.deleteMailbox(Selector.of("alerts"), true));
+        refused.sender.client.process().resume();
+        scenario.finishAndCheck();
+        assertThat(message.outcome).isEqualTo(SentMessage.Outcome.REFUSED);
+        assertThat(message.acceptance).isNull();
+    }
+
+    @Test
+    void retransmissionsOfAPendingBatchAreNotLogged() {
+        long entryCount = cluster.getCoverage().getCount("AppendRuns");
+        List<Runnable> copies = recordRequests(stream.sender);
+        stream.sendMessage(20);
+        cluster.waitUntil("the batch has arrived", () -> !copies.isEmpty());
+        copies.forEach(Runnable::run);
+        scenario.finishAndCheck();
+        assertThat(cluster.getCoverage().getCount("AppendRuns")).isEqualTo(entryCount + 1);
+    }
+
+    /** Returns a growing list of tasks, each of which delivers a copy of one later request of {@code sender}. */
+    private List<Runnable> recordRequests(SenderHistory sender) {
+        List<Runnable> deliveries = new ArrayList<>();
+        cluster.getNetwork()
+                .addFilter((from, _, _, _, delivery) -> from != sender.client.endpoint() || deliveries.add(delivery));
+        return deliveries;
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataResponse;
-import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.SimulatedCluster;
@@ -96,12 +95,12 @@ class DiskFaultsTest {
         scenario.sendMessages(stream, 5);
     }
 
-    @Test
-    void fullDisksRefuseSendsAndRecover() {
+    /** With no free byte, another program has taken the reserve too. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 128 << 10})
+    void fullDisksRefuseSendsAndRecover(int freeBytes) {
         scenario.sendMessages(stream, 100);
-        cluster.getMachines()
-                .forEach(machine -> machine.getDisks()
-                        .forEach(disk -> disk.limitFreeBytes(ReplicationSettings.TINY.reserveBytes() / 2)));
+        cluster.getMachines().forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes)));
         scenario.startTraffic(stream, 5000);
         cluster.waitUntil("a send is refused", () -> scenario.countRefusals(DataResponse.Reason.DISK_FULL) > 0);
         assertThat(cluster.await(scenario.operator.getStatus()).reasons())
@@ -109,17 +108,16 @@ class DiskFaultsTest {
         assertThat(stream.getFailure()).isNull();
     }
 
-    /** Another program takes the reserve too, so the log and the snapshots run out of space before any refusal. */
     @Test
-    void disksThatFillAtOnceDelaySendsAndRecover() {
+    void senderLearnsOfAFullDiskThatHoldsUpItsBatches() {
         List<SimulatedDisk> disks = cluster.getMachines().stream()
                 .flatMap(machine -> machine.getDisks().stream())
                 .toList();
         scenario.startTraffic(stream, 5000);
         disks.forEach(disk -> disk.limitFreeBytes(0));
         scenario.scheduler.runFor(5000);
-        // The first disks that run out stop the shard, so another may keep a spare segment.
-        assertThat(disks).anyMatch(disk -> disk.getRefusedWriteCount() > 0);
+        assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
+        assertThat(scenario.countRefusals(DataResponse.Reason.DISK_FULL)).isPositive();
         assertThat(stream.getUnansweredCount()).isGreaterThan(100);
         assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
     }
@@ -140,7 +138,7 @@ class DiskFaultsTest {
 
         cluster.removeFaults();
         cluster.waitUntil("the move has ended", move::isDone);
-        scenario.scheduler.runFor(5000);
+        scenario.waitUntilSettled();
         scenario.moveMailbox(MAILBOX, follower);
     }
 }
