@@ -27,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +38,10 @@ public final class TransportLoop implements EventLoop, Network {
     /** After this much time in tasks, the loop writes and reads before it runs more. */
     private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** See journal/scale-machines.md. */
-    private static final int BATCH_INTERVAL_MS =
-            Integer.getInteger("postrider.batchIntervalMs", Runtime.getRuntime().availableProcessors() == 1 ? 20 : 0);
-
     private final Transport transport;
     private final int index;
     private final Executor executor;
+    private final IntSupplier batchIntervalMs = BatchInterval.createSupplier();
     private final RandomGenerator random = new SplittableRandom(Handshake.RANDOM.nextLong());
     private final @Nullable Receiver[] receivers = new Receiver[FRAME_TYPES.length];
     private final List<Consumer<Peer>> disconnectListeners = new ArrayList<>();
@@ -89,7 +87,7 @@ public final class TransportLoop implements EventLoop, Network {
 
     @Override
     public int getBatchIntervalMs() {
-        return BATCH_INTERVAL_MS;
+        return batchIntervalMs.getAsInt();
     }
 
     /** Discards {@code task} if the transport is closed. */

@@ -32,6 +32,9 @@ public final class WorkBatch {
     private final List<Task> tasks = new ArrayList<>();
     private int taskCount;
 
+    /** Lengthens the time after which the worker cuts a task short. */
+    public int minTimeSliceMs;
+
     /** Puts a group's committed state in {@code slot}. The briefcase is null before the {@code ATTACH} task. */
     public record Load(
             int slot,

@@ -113,6 +113,8 @@ final class Lane {
         if (batch.getTaskCount() == 0 && pendingUnloads.isEmpty()) {
             return;
         }
+        // A group gets one slice per batch, and a saturated core takes several intervals to submit the next batch.
+        batch.minTimeSliceMs = leadership.context.loop().getBatchIntervalMs();
         batch.unloads.addAll(pendingUnloads);
         pendingUnloads.clear();
         running = true;

@@ -87,9 +87,9 @@ final class Leadership {
         this.counters = counters;
         growth = new GrowthControl(this);
         flush = new DeferredTask(this, 0, this::flushProposals);
-        pacedFlush = new DeferredTask(this, context.loop().getBatchIntervalMs() * 3L / 4, this::flushProposals);
+        pacedFlush = new DeferredTask(this, () -> context.loop().getBatchIntervalMs() * 3L / 4, this::flushProposals);
         busyFlush = new DeferredTask(this, BUSY_INTERVAL_MS, this::flushProposals);
-        lazyFlush = new DeferredTask(this, 2L * context.loop().getBatchIntervalMs(), this::flushProposals);
+        lazyFlush = new DeferredTask(this, () -> 2L * context.loop().getBatchIntervalMs(), this::flushProposals);
     }
 
     boolean hasEnded() {

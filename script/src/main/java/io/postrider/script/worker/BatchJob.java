@@ -9,6 +9,7 @@ import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link WorkBatch} within its time slices. */
@@ -51,7 +52,7 @@ final class BatchJob implements Job {
             startTask(
                     workspace,
                     batch.getTask(taskIndex),
-                    taskIndex > 0 && watchdog.getTickCount() - startTick >= BATCH_TICKS);
+                    taskIndex > 0 && watchdog.getTickCount() - startTick >= Math.max(BATCH_TICKS, 3 * getTaskTicks()));
         }
     }
 
@@ -70,6 +71,10 @@ final class BatchJob implements Job {
     @Override
     public void complete() {
         onComplete.run();
+    }
+
+    private int getTaskTicks() {
+        return Math.max(TASK_TICKS, (int) (TimeUnit.MILLISECONDS.toNanos(batch.minTimeSliceMs) / Watchdog.TICK_NS));
     }
 
     private void loadGroups(Workspace workspace) {
@@ -185,6 +190,7 @@ final class BatchJob implements Job {
         Watchdog watchdog = workspace.getWatchdog();
         byte[] records = batch.records.getArray();
         int position = task.recordPosition;
+        int taskTicks = getTaskTicks();
         int startTick = watchdog.getTickCount();
         while (completedCount < task.runCount) {
             MessageRecord message = new MessageRecord(records, position, task.firstOffset + completedCount);
@@ -192,7 +198,7 @@ final class BatchJob implements Job {
             group.runMessage(message);
             position += message.getLength();
             completedCount++;
-            if (watchdog.getTickCount() - startTick >= TASK_TICKS
+            if (watchdog.getTickCount() - startTick >= taskTicks
                     || !context.getEffects().tryBeginRun()) {
                 return;
             }
