@@ -95,6 +95,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     final void completeHandshake(RemotePeer peer) {
         handshakeTimeout.cancel();
+        Sockets.setKeepalive(Objects.requireNonNull(channel), false);
         authenticatedPeer = peer;
         Limits limits = loop.getTransport().getCluster().limits();
         long limit = switch (peer.getRole()) {

@@ -107,6 +107,8 @@ final class OutboundConnection extends Connection {
     }
 
     private void startHandshake(Channel channel, boolean tls) {
+        // Frames wait for the handshake, so they cannot reveal a half-open connection before its timeout.
+        Sockets.setKeepalive(channel, true);
         // The next flush sends the preamble in one packet with the first handshake message.
         channel.write(new Preamble(Preamble.VERSION, tls, loopSelector).encode());
         attachChannel(channel, tls ? loop.getTransport().getTlsContexts().getClientContext() : null);

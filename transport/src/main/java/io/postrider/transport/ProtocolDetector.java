@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.runtime.WorkBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,12 @@ import org.slf4j.LoggerFactory;
 /** Reads the first bytes of an accepted connection and moves it to the loop that serves it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
 final class ProtocolDetector extends ByteToMessageDecoder {
+    static final long MAX_HANDSHAKE_DELAY_NS = TimeUnit.SECONDS.toNanos(Connection.HANDSHAKE_TIMEOUT_SECONDS / 2);
+
+    /** About twice the CPU time of a TLS handshake, so that a burst of connections cannot starve the heartbeats. */
+    private static final long HANDSHAKE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private static final long UNPACED_BACKLOG_NS = 32 * HANDSHAKE_INTERVAL_NS;
     private static final Logger LOGGER = LoggerFactory.getLogger(ProtocolDetector.class);
     private static final int TLS_HANDSHAKE_RECORD = 22;
     private static final String HTTPS_REQUIRED = """
@@ -34,10 +41,12 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     private final Transport transport;
     private final NodeInfo self;
     private final Transport.HttpService http;
+    private final WorkBudget handshakes;
     private @Nullable Future<?> timeout;
     private boolean detected;
 
-    ProtocolDetector(Transport transport, NodeInfo self, Transport.HttpService http) {
+    ProtocolDetector(Transport transport, NodeInfo self, Transport.HttpService http, WorkBudget handshakes) {
+        this.handshakes = handshakes;
         this.transport = transport;
         this.self = self;
         this.http = http;
@@ -69,22 +78,31 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         channel.config().setAutoRead(false);
         if (Preamble.hasMagic(input)) {
             Preamble preamble = Preamble.read(input);
+            long backlogNs = 0;
             if (preamble.tls()) {
+                backlogNs = handshakes.reserveTime(HANDSHAKE_INTERVAL_NS / self.loopCount(), System.nanoTime());
+                if (backlogNs == WorkBudget.REFUSED) {
+                    context.close();
+                    return;
+                }
                 // The first call loads the native library, which must not stall the serving loop.
                 transport.getTlsContexts().getServerContext();
             }
             TransportLoop loop = transport.getLoop(Math.floorMod(preamble.loopSelector(), self.loopCount()));
             Sockets.configureChannel(channel);
             moveChannel(
-                    channel, loop, () -> new InboundConnection(loop, self, channel, preamble).startHandshake(channel));
+                    channel,
+                    loop,
+                    backlogNs - UNPACED_BACKLOG_NS,
+                    () -> new InboundConnection(loop, self, channel, preamble).startHandshake(channel));
         } else if (input.getByte(input.readerIndex()) == TLS_HANDSHAKE_RECORD) {
             SslContext tls = transport.getTlsContexts().getHttpsContext(self.host());
-            moveChannel(channel, http.getLoop(), () -> {
+            moveChannel(channel, http.getLoop(), 0, () -> {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                 http.initializeChannel(channel);
             });
         } else if (isLoopback(channel)) {
-            moveChannel(channel, http.getLoop(), () -> http.initializeChannel(channel));
+            moveChannel(channel, http.getLoop(), 0, () -> http.initializeChannel(channel));
         } else {
             channel.writeAndFlush(Unpooled.copiedBuffer(HTTPS_REQUIRED, StandardCharsets.US_ASCII))
                     .addListener(ChannelFutureListener.CLOSE);
@@ -99,15 +117,18 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         context.close();
     }
 
-    private void moveChannel(Channel channel, TransportLoop loop, Runnable initializer) {
+    private void moveChannel(Channel channel, TransportLoop loop, long delayNs, Runnable initializer) {
         // The extra task lets the acceptor finish its deregistration events before the other loop owns the channel.
         io.netty.channel.EventLoop acceptor = channel.eventLoop();
         channel.deregister()
-                .addListener(_ -> acceptor.execute(() -> loop.registerChannel(channel, () -> {
-                    initializer.run();
-                    // Removal passes the unread bytes to the new handlers.
-                    channel.pipeline().remove(this);
-                    channel.config().setAutoRead(true);
-                })));
+                .addListener(_ -> acceptor.schedule(
+                        () -> loop.registerChannel(channel, () -> {
+                            initializer.run();
+                            // Removal passes the unread bytes to the new handlers.
+                            channel.pipeline().remove(this);
+                            channel.config().setAutoRead(true);
+                        }),
+                        delayNs,
+                        TimeUnit.NANOSECONDS));
     }
 }

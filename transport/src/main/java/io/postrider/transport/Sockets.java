@@ -24,6 +24,8 @@ final class Sockets {
     /** Closes a connection whose data stays unacknowledged, before the retransmission interval grows past 2 s. */
     private static final int USER_TIMEOUT_MS = 4000;
 
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
+
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
@@ -38,6 +40,18 @@ final class Sockets {
 
     static Channel createChannel() {
         return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    /** Keepalive probes detect a peer that has dropped the connection while this end has nothing to send. */
+    static void setKeepalive(Channel channel, boolean isEnabled) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        if (isEnabled && Epoll.isAvailable()) {
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+        }
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, isEnabled);
     }
 
     static void configureChannel(Channel channel) {

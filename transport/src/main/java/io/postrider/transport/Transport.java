@@ -13,6 +13,7 @@ import io.netty.util.concurrent.Future;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.WorkBudget;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,7 @@ public final class Transport implements AutoCloseable {
     public int listen(InetSocketAddress bindAddress, NodeInfo self, HttpService http) {
         acceptor = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("acceptor", true), Sockets.createIoHandlerFactory());
+        WorkBudget handshakes = new WorkBudget(ProtocolDetector.MAX_HANDSHAKE_DELAY_NS, System.nanoTime());
         ChannelFuture result = new ServerBootstrap()
                 .group(acceptor)
                 .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
@@ -93,7 +95,7 @@ public final class Transport implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channel.config().setAllocator(Sockets.ALLOCATOR);
-                        channel.pipeline().addLast(new ProtocolDetector(Transport.this, self, http));
+                        channel.pipeline().addLast(new ProtocolDetector(Transport.this, self, http, handshakes));
                     }
                 })
                 .bind(bindAddress)

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +22,26 @@ import org.jspecify.annotations.Nullable;
 abstract class Batcher<K, T> {
     private static final int MAX_BATCH_ITEMS = 1000;
     private static final int MAX_ITEMS_IN_FLIGHT = 4 * MAX_BATCH_ITEMS;
-    private static final int MAX_REQUESTS_IN_FLIGHT = 16;
+    private static final int DEFAULT_MAX_REQUESTS_IN_FLIGHT = 16;
 
     private final EventLoop loop;
-    private final ShardCaller shards;
+    private final RequestSender sender;
+    private final int maxRequestsInFlight;
     private final Map<K, Lane> lanes = new LinkedHashMap<>();
 
-    Batcher(EventLoop loop, ShardCaller shards) {
+    /** Retries a request until it is answered or cancelled. */
+    interface RequestSender {
+        Cancellable sendRequest(int shardId, Request request, Consumer<Response> callback);
+    }
+
+    Batcher(EventLoop loop, RequestSender sender) {
+        this(loop, sender, DEFAULT_MAX_REQUESTS_IN_FLIGHT);
+    }
+
+    Batcher(EventLoop loop, RequestSender sender, int maxRequestsInFlight) {
         this.loop = loop;
-        this.shards = shards;
+        this.sender = sender;
+        this.maxRequestsInFlight = maxRequestsInFlight;
     }
 
     abstract int getShardId(K key);
@@ -105,7 +117,7 @@ abstract class Batcher<K, T> {
         }
 
         private void flushQueue() {
-            while (batches.size() < MAX_REQUESTS_IN_FLIGHT && itemsInFlight < MAX_ITEMS_IN_FLIGHT) {
+            while (batches.size() < maxRequestsInFlight && itemsInFlight < MAX_ITEMS_IN_FLIGHT) {
                 List<Entry> entries = pollEntries();
                 if (entries.isEmpty()) {
                     break;
@@ -153,7 +165,7 @@ abstract class Batcher<K, T> {
         }
 
         void sendRequest() {
-            call = shards.callUntilAvailable(getShardId(lane.key), buildRequest(entries), this::deliverResults);
+            call = sender.sendRequest(getShardId(lane.key), buildRequest(entries), this::deliverResults);
         }
 
         private void deliverResults(Response response) {

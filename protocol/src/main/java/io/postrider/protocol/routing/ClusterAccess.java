@@ -22,6 +22,9 @@ public interface ClusterAccess {
     /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
     Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
 
+    /** Returns whether the location of {@code mailbox} is cached and the leader there has responded recently. */
+    boolean isConnectedTo(String mailbox);
+
     /**
      * Runs {@code operation} wherever {@code mailbox} is, batched with other operations.
      *

@@ -26,10 +26,10 @@ public final class Locator {
     private final LookupBatcher lookups;
     private final CreationBatcher creations;
 
-    Locator(EventLoop loop, ShardCaller shards, int cacheCapacity) {
+    Locator(EventLoop loop, ShardCaller shards, Batcher.RequestSender directory, int cacheCapacity) {
         this.loop = loop;
         this.cacheCapacity = cacheCapacity;
-        lookups = new LookupBatcher(shards);
+        lookups = new LookupBatcher(directory);
         creations = new CreationBatcher(shards);
     }
 
@@ -120,8 +120,8 @@ public final class Locator {
     }
 
     private final class LookupBatcher extends Batcher<Integer, Lookup> {
-        LookupBatcher(ShardCaller shards) {
-            super(getLoop(), shards);
+        LookupBatcher(RequestSender directory) {
+            super(getLoop(), directory);
         }
 
         @Override
@@ -143,7 +143,7 @@ public final class Locator {
 
     private final class CreationBatcher extends Batcher<Integer, Creation> {
         CreationBatcher(ShardCaller shards) {
-            super(getLoop(), shards);
+            super(getLoop(), shards::callUntilAvailable);
         }
 
         @Override

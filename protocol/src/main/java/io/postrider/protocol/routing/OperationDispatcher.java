@@ -67,7 +67,7 @@ public final class OperationDispatcher {
 
     private final class OperationBatcher extends Batcher<LaneKey, OperationCall> {
         OperationBatcher(EventLoop loop, ShardCaller shards) {
-            super(loop, shards);
+            super(loop, shards::callUntilAvailable);
         }
 
         @Override

@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches the topology from any node: the last one that answered, then the seeds and known nodes in random order. */
+/**
+ * Fetches the topology from any node: the last one that answered, then the seeds and known nodes in random order. A busy
+ * node redirects to mirrors.
+ */
 final class RemoteTopologySource implements TopologySource {
     private static final int HEDGE_DELAY_MS = 300;
     private static final int CALL_TIMEOUT_MS = 5000;
@@ -94,7 +97,10 @@ final class RemoteTopologySource implements TopologySource {
             Request request = new ClusterRequest.GetTopology(snapshot.getVersion());
             calls.add(caller.callNode(
                     node, ShardIds.CATALOG, request, CALL_TIMEOUT_MS, response -> onResponse(node, response)));
-            hedgeTimer = loop.schedule(HEDGE_DELAY_MS, TimeUnit.MILLISECONDS, this::callNextCandidate);
+            hedgeTimer = loop.schedule(
+                    (long) HEDGE_DELAY_MS * (calls.size() - failureCount),
+                    TimeUnit.MILLISECONDS,
+                    this::callNextCandidate);
         }
 
         private void onResponse(NodeInfo node, Response response) {
@@ -103,7 +109,15 @@ final class RemoteTopologySource implements TopologySource {
                 snapshot = snapshot.merge(changes.topology());
                 lastResponder = node;
                 finishFetch();
-            } else if (++failureCount == candidates.size()) {
+                return;
+            }
+            if (response instanceof Response.NotLeader redirect
+                    && redirect.membership() != null
+                    && candidates.size() < 2 * MAX_CANDIDATES) {
+                List<NodeInfo> mirrors = redirect.membership().voters();
+                candidates.add(calls.size(), mirrors.get(loop.getRandom().nextInt(mirrors.size())));
+            }
+            if (++failureCount == candidates.size()) {
                 finishFetch();
             } else {
                 callNextCandidate();

@@ -2,9 +2,11 @@ package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
@@ -22,27 +24,35 @@ import org.jspecify.annotations.Nullable;
 public final class Router implements ClusterAccess {
     private static final int NODE_CACHE_CAPACITY = 1 << 14;
     private static final int CLIENT_CACHE_CAPACITY = 1 << 18;
+    private static final int MAX_CONNECTION_SILENCE_MS = 15_000;
 
     private final EventLoop loop;
     private final RpcCaller caller;
     private final TopologySource topology;
     private final ShardCaller shards;
+    private final Batcher.RequestSender directory;
+    private final DirectoryRelay relay;
     private final Locator locator;
     private final OperationDispatcher operations;
     private final TargetResolver targets;
     private final SendContext sendContext;
 
     /** Creates the router of a node's loop. */
-    public Router(EventLoop loop, Network network, TopologySource topology) {
-        this(loop, network, new RpcCaller(loop, network), topology, NODE_CACHE_CAPACITY);
+    public Router(EventLoop loop, Network network, TopologySource topology, NodeInfo self) {
+        this(loop, network, new RpcCaller(loop, network), topology, self);
     }
 
-    private Router(EventLoop loop, Network network, RpcCaller caller, TopologySource topology, int cacheCapacity) {
+    private Router(
+            EventLoop loop, Network network, RpcCaller caller, TopologySource topology, @Nullable NodeInfo self) {
         this.loop = loop;
         this.caller = caller;
         this.topology = topology;
         shards = new ShardCaller(loop, network, caller, topology);
-        locator = new Locator(loop, shards, cacheCapacity);
+        directory = self == null
+                ? shards::callUntilAvailable
+                : new DirectoryCaller(loop, shards, topology, self)::callDirectory;
+        relay = new DirectoryRelay(loop, shards);
+        locator = new Locator(loop, shards, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
         operations = new OperationDispatcher(loop, shards, locator);
         targets = new TargetResolver(loop, caller, shards, topology);
         sendContext = new SendContext(loop, shards, locator, operations, topology);
@@ -51,7 +61,7 @@ public final class Router implements ClusterAccess {
     /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */
     public static Router createForClient(EventLoop loop, Network network, List<NodeInfo> seeds) {
         RpcCaller caller = new RpcCaller(loop, network);
-        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), CLIENT_CACHE_CAPACITY);
+        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), null);
     }
 
     public EventLoop getLoop() {
@@ -60,6 +70,10 @@ public final class Router implements ClusterAccess {
 
     public TopologySource getTopology() {
         return topology;
+    }
+
+    public DirectoryRelay getRelay() {
+        return relay;
     }
 
     public Locator getLocator() {
@@ -94,7 +108,15 @@ public final class Router implements ClusterAccess {
 
     @Override
     public Cancellable callShard(int shardId, Request request, Consumer<Response> callback) {
-        return shards.callShard(shardId, request, callback);
+        return request instanceof DirectoryRequest.UpdateLocations
+                ? directory.sendRequest(shardId, request, callback)
+                : shards.callShard(shardId, request, callback);
+    }
+
+    @Override
+    public boolean isConnectedTo(String mailbox) {
+        MailboxLocation location = locator.getCachedLocation(mailbox);
+        return location != null && shards.getConfirmedLeader(location.shardId(), MAX_CONNECTION_SILENCE_MS) != null;
     }
 
     /** Like {@link #callShard}, but also retries after an {@code UNAVAILABLE} failure. */

@@ -49,6 +49,10 @@ public final class TopologySnapshot {
         return limits;
     }
 
+    public int getNodeCount() {
+        return nodes.size();
+    }
+
     public List<Topology.NodeEntry> getNodes() {
         return listEntries(nodes, 0);
     }

@@ -87,18 +87,22 @@ final class NodeAgent {
     }
 
     Router createRouter(LoopEnvironment environment) {
-        return new Router(environment.loop(), environment.network(), new TopologySource() {
-            @Override
-            public TopologySnapshot getSnapshot() {
-                return topology.getSnapshot();
-            }
+        return new Router(
+                environment.loop(),
+                environment.network(),
+                new TopologySource() {
+                    @Override
+                    public TopologySnapshot getSnapshot() {
+                        return topology.getSnapshot();
+                    }
 
-            @Override
-            public void refresh(Runnable onDone) {
-                loops.executeOnFirst(
-                        () -> topology.refresh(() -> environment.loop().execute(onDone)));
-            }
-        });
+                    @Override
+                    public void refresh(Runnable onDone) {
+                        loops.executeOnFirst(
+                                () -> topology.refresh(() -> environment.loop().execute(onDone)));
+                    }
+                },
+                config.node());
     }
 
     /** Starts a search for newer addresses of {@code nodes}. */
@@ -140,9 +144,7 @@ final class NodeAgent {
 
     private void onRequest(ClusterRequest request, Role role, Consumer<Response> responder) {
         switch (request) {
-            case ClusterRequest.GetTopology get ->
-                topology.refresh(() -> responder.accept(
-                        new ClusterResponse.TopologyChanges(topology.listChanges(get.afterVersion(), role))));
+            case ClusterRequest.GetTopology get -> topology.serveClient(get.afterVersion(), role, responder);
             case ClusterRequest.GetCachedTopology get ->
                 responder.accept(new ClusterResponse.TopologyChanges(topology.listChanges(get.afterVersion(), role)));
             case ClusterRequest.GetNodeReport get ->

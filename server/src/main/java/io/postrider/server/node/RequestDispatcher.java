@@ -82,6 +82,11 @@ final class RequestDispatcher implements Network.Receiver {
         }
         if (request instanceof DataRequest) {
             agent.getTopology().schedulePrefetch();
+        } else if (role == Role.NODE
+                && ShardIds.isDataShard(shardId)
+                && supervisor.getShard().isLeader()
+                && loop.getRouter().getRelay().relayRequest(request, responder)) {
+            return;
         }
         supervisor.getShard().onRequest(request, role, responder);
     }

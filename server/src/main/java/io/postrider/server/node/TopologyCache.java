@@ -16,6 +16,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.WorkBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +38,17 @@ final class TopologyCache {
     private static final int MIRROR_TIMEOUT_MS = 3000;
     private static final int MAX_PREFETCH_DELAY_MS = 5000;
     private static final int SAVE_DELAY_MS_PER_NODE = 5;
+    private static final int PREFETCH_TIMEOUT_MS = 10_000;
+    /** About four times the CPU time in which a small machine encodes and sends one node's entries. */
+    private static final long COPY_COST_NS_PER_NODE = 50_000;
+
+    private static final long MAX_COPY_BACKLOG_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeAgent agent;
     private final EventLoop loop;
     private final StateFile<Topology> file;
     private final CacheRefresher refresher;
+    private final WorkBudget copyBudget;
     private volatile TopologySnapshot snapshot = TopologySnapshot.EMPTY;
     private @Nullable CatalogShard localCatalog;
     private long requiredVersion;
@@ -54,6 +61,7 @@ final class TopologyCache {
         loop = environment.loop();
         file = new StateFile<>(environment, "topology", CODEC);
         refresher = new CacheRefresher(loop, this::fetchChanges, () -> snapshot.getVersion() < requiredVersion);
+        copyBudget = new WorkBudget(MAX_COPY_BACKLOG_NS, loop.getNanoTime());
         Topology saved = file.readValue();
         if (saved != null) {
             mergeChanges(saved);
@@ -81,12 +89,29 @@ final class TopologyCache {
     void schedulePrefetch() {
         if (!isPrefetchScheduled) {
             isPrefetchScheduled = true;
-            loop.execute(
-                    () -> loop.schedule(loop.getRandom().nextInt(MAX_PREFETCH_DELAY_MS), TimeUnit.MILLISECONDS, () -> {
-                        requireVersion(1);
-                        refresher.startFetch();
-                    }));
+            loop.execute(() -> loop.schedule(
+                    loop.getRandom().nextInt(MAX_PREFETCH_DELAY_MS), TimeUnit.MILLISECONDS, this::prefetchChanges));
         }
+    }
+
+    /** Answers a client. Whole copies are rate-limited, and the excess is redirected to other mirrors. */
+    void serveClient(long afterVersion, Role role, Consumer<Response> responder) {
+        Assignment assignment = agent.getRegistration().getAssignment();
+        if (afterVersion == 0
+                && assignment != null
+                && copyBudget.reserveTime(COPY_COST_NS_PER_NODE * snapshot.getNodeCount(), loop.getNanoTime())
+                        == WorkBudget.REFUSED) {
+            List<Membership> mirrors = assignment.systemShards();
+            responder.accept(
+                    new Response.NotLeader(0, mirrors.get(loop.getRandom().nextInt(1, mirrors.size()))));
+        } else {
+            refresh(() -> responder.accept(new ClusterResponse.TopologyChanges(listChanges(afterVersion, role))));
+        }
+    }
+
+    /** All nodes of a cluster may do this together, so the catalog is asked only if the mirror has no copy. */
+    private void prefetchChanges() {
+        fetchFromMirror(PREFETCH_TIMEOUT_MS, () -> requireVersion(1));
     }
 
     /** Hides process ids and paths from devices. */
@@ -105,7 +130,7 @@ final class TopologyCache {
     private void fetchChanges(Consumer<Boolean> callback) {
         Assignment assignment = agent.getRegistration().getAssignment();
         if (!hasFetched && assignment != null && assignment.mirrorVersion() == 0) {
-            fetchFromMirror(() -> fetchFromCatalog(callback));
+            fetchFromMirror(MIRROR_TIMEOUT_MS, () -> fetchFromCatalog(callback));
         } else {
             fetchFromCatalog(callback);
         }
@@ -116,7 +141,7 @@ final class TopologyCache {
             onResponse(response);
             if (response instanceof Failure) {
                 readLocalCatalog();
-                fetchFromMirror(() -> callback.accept(false));
+                fetchFromMirror(MIRROR_TIMEOUT_MS, () -> callback.accept(false));
             } else {
                 hasFetched = true;
                 callback.accept(true);
@@ -133,7 +158,7 @@ final class TopologyCache {
         }
     }
 
-    private void fetchFromMirror(Runnable onDone) {
+    private void fetchFromMirror(int timeoutMs, Runnable onDone) {
         Assignment assignment = agent.getRegistration().getAssignment();
         List<NodeInfo> mirrors = assignment == null
                 ? listInitialMirrors()
@@ -146,7 +171,7 @@ final class TopologyCache {
                         mirror,
                         ShardIds.CATALOG,
                         new ClusterRequest.GetCachedTopology(snapshot.getVersion()),
-                        MIRROR_TIMEOUT_MS,
+                        timeoutMs,
                         response -> {
                             onResponse(response);
                             onDone.run();
@@ -171,7 +196,7 @@ final class TopologyCache {
         mergeChanges(changes);
         if (!isSaveScheduled) {
             isSaveScheduled = true;
-            loop.schedule((long) SAVE_DELAY_MS_PER_NODE * snapshot.getNodes().size(), TimeUnit.MILLISECONDS, () -> {
+            loop.schedule((long) SAVE_DELAY_MS_PER_NODE * snapshot.getNodeCount(), TimeUnit.MILLISECONDS, () -> {
                 isSaveScheduled = false;
                 file.writeValue(listChanges(0, Role.NODE));
             });

@@ -67,7 +67,7 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
                     new Membership(shardId, Membership.INITIAL_VERSION, List.of(node), List.of()), node.id()));
         }
         topology = TopologySnapshot.EMPTY.merge(new Topology(1, Limits.DEFAULT, List.of(), entries));
-        router = new Router(loop, this, this);
+        router = new Router(loop, this, this, node);
         for (int index = 0; index < SHARD_COUNT; index++) {
             startShard(new ShardContext(
                     ShardIds.FIRST_DATA_SHARD + index,
