@@ -33,6 +33,7 @@ final class AppendServer {
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
+    private final ArrivalServer arrivals;
     private final ShardReporter reporter;
     private final DeferredTask admission;
     // Outboxes do not wait for the handlers, so work that the cluster has accepted drains first.
@@ -42,10 +43,16 @@ final class AppendServer {
 
     private record Batch(Slice runs, Consumer<Response> responder) {}
 
-    AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
+    AppendServer(
+            Leadership leadership,
+            HandlerScheduler scheduler,
+            MoveDriver moves,
+            ArrivalServer arrivals,
+            ShardReporter reporter) {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
+        this.arrivals = arrivals;
         this.reporter = reporter;
         admission = new DeferredTask(leadership, 1, this::admitBatches);
     }
@@ -54,7 +61,13 @@ final class AppendServer {
         Failure failure = validateRuns(runs);
         if (failure != null) {
             responder.accept(failure);
-        } else if (queuedBytes > MAX_QUEUED_BYTES) {
+        } else {
+            arrivals.awaitArrival(runs, () -> enqueueBatch(runs, role, responder));
+        }
+    }
+
+    private void enqueueBatch(Slice runs, Role role, Consumer<Response> responder) {
+        if (queuedBytes > MAX_QUEUED_BYTES) {
             proposeExcept(new Batch(runs, responder), _ -> Reason.THROTTLED);
         } else {
             (role == Role.NODE ? outboxBatches : clientBatches).add(new Batch(runs, responder));

@@ -29,6 +29,8 @@ final class OutgoingMove {
     private static final long MAX_HANDLER_WAIT_MS = 2000;
     private static final int ROUNDS_BEFORE_THROTTLING = 6;
     private static final int MAX_ROUNDS = 10;
+    /** Fits TCP's initial window. A larger mailbox gets a round, which widens the window before the pause. */
+    private static final int MAX_BYTES_WITHOUT_ROUND = 12 << 10;
 
     final Mailbox mailbox;
     final long moveId;
@@ -108,8 +110,9 @@ final class OutgoingMove {
         if (phase != Phase.COPYING || transfer == null || transfer.isBusy()) {
             return;
         }
+        int chunkBytes = leadership.context.settings().chunkBytes();
         boolean isRemainderSmall = transfer.estimateRemainingBytes()
-                <= (roundCount == 0 ? 1L : 4L) * leadership.context.settings().chunkBytes();
+                <= (roundCount == 0 ? Math.min(chunkBytes, MAX_BYTES_WITHOUT_ROUND) : 4L * chunkBytes);
         if (!isRemainderSmall && roundCount < MAX_ROUNDS) {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING) {
                 driver.throttledMailboxIds.add(mailbox.id);

@@ -41,7 +41,7 @@ final class ShardLeader implements ShardListener {
         moves = new MoveDriver(leadership, scheduler, cleanup);
         arrivals = new ArrivalServer(leadership, scheduler);
         reporter = new ShardReporter(leadership, moves);
-        appends = new AppendServer(leadership, scheduler, moves, reporter);
+        appends = new AppendServer(leadership, scheduler, moves, arrivals, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
         ShardState state = leadership.state;
         state.getMailboxes().forEach(this::onMailboxAdded);

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Kinds of fault that other systems have had when state moves between machines. The checkers run throughout. */
@@ -100,6 +101,24 @@ class MoveFaultsTest {
         scenario.moveMailbox(MAILBOX, destination);
         steps.forEach(cluster::await);
         assertThat(scenario.countRefusals(DataResponse.Reason.NOT_HERE)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false", "400, true"})
+    void sendsThatOvertakeTheMailboxWaitBrieflyAtTheDestination(long delayMs, boolean isRefused) {
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk chunk
+                    && chunk.last()) {
+                scenario.scheduler.scheduleMicros(1000 * delayMs, delivery);
+                return false;
+            }
+            return true;
+        });
+        scenario.startTraffic(stream, 1000);
+        scenario.moveMailbox(MAILBOX, destination);
+        assertThat(scenario.countRefusals(DataResponse.Reason.NOT_HERE)).isPositive();
+        assertThat(scenario.countRefusals(DataResponse.Reason.NOT_ARRIVED) > 0).isEqualTo(isRefused);
     }
 
     @Test
