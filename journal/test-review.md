@@ -1,0 +1,30 @@
+# Review of changed checks
+
+## Problem
+
+A check that its author changes after a failure may hide the bug that it found. A model that had written neither the
+checks nor the changes compared each with its first version in the history, and with the documented promise.
+
+## Four weakened checks and their replacements
+
+| Check | Replacement | Verdict |
+|---|---|---|
+| `StorageFaultTest` | `1bd4edd`: 256 KiB again, at 30 points that include the original one | Stricter than the original |
+| `SendOutcomeChecker` | `8ce051b`: no exemption for copied frames | Equal to the original apart from formatting |
+| `DiskFaultsTest` | `8ce051b`: no free byte must refuse sends, every disk must refuse a write, and the move starts without the extra 5 s | As strict, with two more assertions |
+| `CrashMatrixTest` | `9540246`: each move has exactly one permitted result | The original was wrong: it accepted success for a mailbox that never served on the target. The replacement also checks the machine and the epoch. It runs on four machines instead of five, so the stopped one holds more replicas. |
+
+## Eight corrections of false alarms in the simulator
+
+[The simulator's entry](simulator.md) lists them in this order.
+
+| # | Correction | Verdict |
+|---|---|---|
+| 1 | Bodies carry their id twice (`b425e62`) | As strict. Finding the id was always a necessary condition for durability, not a sufficient one. |
+| 2 | Writes that survived a power loss count as synced (`b425e62`) | As strict as P1 requires. The id in a torn record counts too, but a replica that applied one would fail the agreement check. |
+| 3 | A skipped migration may change the code (`b425e62`) | Too loose: any such dead letter was believed, without a failed run. |
+| 4 | A forced detach also answers a waiting detach (`b425e62`) | Too loose: it skipped results without a briefcase, and took `force` from the log instead of from the caller. |
+| 5 | A create may return before the mailbox is installed (`9056fb5`) | Too loose: every create was checked only at the end, when any later create satisfied it. |
+| 6 | A group may start before retained events (`b425e62`) | Too loose: it applied to every group, not only the first. |
+| 7 | A loss is unrepaired while a dead learner is a member (`a5762ef`) | It narrowed the faults and hid a defect: `status` called such a shard healthy. `74cc456` reports it. |
+| 8 | The final comparison waits for deletions (`a65749c`) | Stricter: a deletion that never ends now fails. |
