@@ -24,6 +24,17 @@ public record ShardPlan(
         return membership.shardId();
     }
 
+    /** Returns whether a shard with this membership and leader has nothing to change or to report. */
+    public boolean isReachedBy(Membership current, long leaderId) {
+        return isEstablished
+                && current.version() == membership.version()
+                && leaderId == getDesiredLeaderId()
+                && current.learners().isEmpty()
+                && desired.size() == Membership.REPLICA_COUNT
+                && current.voters().size() == desired.size()
+                && desired.stream().allMatch(node -> node.isIn(current.voters()));
+    }
+
     /** Returns 0 if no active node exists. */
     public long getDesiredLeaderId() {
         return desired.isEmpty() ? 0 : desired.getFirst().id();

@@ -20,6 +20,9 @@ public interface HostListener {
     /** {@link Replica#getMembership} has a higher version. */
     void onMembershipChanged(Replica replica);
 
+    /** Called once per heartbeat period. Periodic work done here costs an idle loop no wake-up of its own. */
+    default void onTick(long tickNumber) {}
+
     /** A write or fsync failed. All replicas of the loop have stopped, and the process should exit. */
     void onFatalError(IOException cause);
 }

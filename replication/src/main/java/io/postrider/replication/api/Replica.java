@@ -23,6 +23,9 @@ public interface Replica extends ReplicatedLog {
 
     ReplicaStatus getStatus();
 
+    /** Returns whether the replica has recovered, and follows a leader or leads members that all respond. It is cheap. */
+    boolean isConnected();
+
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);
 

@@ -43,6 +43,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean isConnected() {
+        return replica != null && replica.isConnected();
+    }
+
+    @Override
     public ReplicaStatus getStatus() {
         return replica == null
                 ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", List.of())

@@ -214,6 +214,7 @@ public final class ReplicaHost {
             scheduleTick(tickNumber + 1);
             List.copyOf(replicas.values()).forEach(replica -> replica.onTick(tickNumber));
             store.onTick();
+            listener.onTick(tickNumber);
         });
     }
 

@@ -96,6 +96,14 @@ final class ShardReplica implements ConsensusListener {
         return applier.isLeader() ? proposer : null;
     }
 
+    boolean isConnected() {
+        boolean isConnected = recovery == null && getLeaderId() != 0;
+        for (FollowerHealth follower : listFollowers()) {
+            isConnected &= follower.isResponsive();
+        }
+        return isConnected;
+    }
+
     ReplicaStatus getStatus() {
         String waitReason = getLeaderId() == 0 ? "no leader: waiting for a quorum of the voters" : null;
         LogPosition last = log.getIndex().getLastPosition();

@@ -18,12 +18,18 @@ final class FollowerRole {
     private long acknowledgedIndex;
     private long acceptedSequence;
     private int silentTickCount;
+    private boolean isAcknowledgementDue;
 
     FollowerRole(ReplicaContext context, ConsensusListener listener, Peer leader) {
         this.context = context;
         this.listener = listener;
         this.leader = leader;
         log = context.log();
+    }
+
+    /** An odd sequence marks the heartbeat of an idle shard, whose response may wait for the follower's own heartbeats. */
+    static boolean isDeferrable(long sequence) {
+        return sequence % 2 == 1;
     }
 
     long getLeaderId() {
@@ -34,8 +40,11 @@ final class FollowerRole {
         return silentTickCount;
     }
 
-    void onTick() {
+    void onTick(long tickNumber) {
         silentTickCount++;
+        if (isAcknowledgementDue && tickNumber % 2 == 0) {
+            sendAcknowledgement();
+        }
     }
 
     void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
@@ -60,7 +69,9 @@ final class FollowerRole {
         if (commitIndex > log.getCommitIndex()) {
             listener.onCommitted(commitIndex);
         }
-        if (entries.isEmpty() || log.getDurableIndex() >= matchIndex) {
+        if (entries.isEmpty() && isDeferrable(append.sequence())) {
+            isAcknowledgementDue = true;
+        } else if (entries.isEmpty() || log.getDurableIndex() >= matchIndex) {
             sendAcknowledgement();
         }
     }
@@ -72,6 +83,7 @@ final class FollowerRole {
     }
 
     private void sendAcknowledgement() {
+        isAcknowledgementDue = false;
         acknowledgedIndex = Math.min(matchIndex, log.getDurableIndex());
         sendResponse(acceptedSequence, true, acknowledgedIndex);
     }

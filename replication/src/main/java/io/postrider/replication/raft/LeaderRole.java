@@ -21,6 +21,10 @@ final class LeaderRole {
     private static final int IDLE_TICKS = 10;
     private static final int MAX_DEFERRED_INTERVALS = 5;
 
+    // A deferred response gives no round-trip time, which the timeouts of slow links and machines depend on.
+    private static final int MAX_DEFERRING_ROUND_TRIP_MS = 50;
+    private static final int TICKS_PER_ROUND_TRIP_SAMPLE = 16;
+
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
@@ -74,8 +78,9 @@ final class LeaderRole {
         return log.getCommitIndex() >= firstIndex;
     }
 
-    long allocateSequence() {
+    long allocateSequence(boolean isDeferrable) {
         lastSequence = Math.max(lastSequence + 1, getElapsedMicros());
+        lastSequence += FollowerRole.isDeferrable(lastSequence) == isDeferrable ? 0 : 1;
         return lastSequence;
     }
 
@@ -141,7 +146,9 @@ final class LeaderRole {
             FollowerHealth health = replicator.getHealth();
             health.onTick();
             if (!isSkipped) {
-                replicator.sendHeartbeat();
+                replicator.sendHeartbeat(getIdleDelayMs() > 0
+                        && health.getRoundTripMs() < MAX_DEFERRING_ROUND_TRIP_MS
+                        && tickNumber % TICKS_PER_ROUND_TRIP_SAMPLE != 0);
             }
             isFollowerAhead |= health.isVoter() && health.getMatchIndex() > durableIndex;
         }
@@ -177,7 +184,7 @@ final class LeaderRole {
         for (Replicator replicator : replicators) {
             sendOrDeferEntries(replicator);
             if (isHeartbeatDue) {
-                replicator.sendHeartbeat();
+                replicator.sendHeartbeat(false);
             }
         }
         isHeartbeatDue = false;

@@ -82,7 +82,7 @@ public final class RaftCore {
                 becomeCandidate(context.getSettings().heartbeatMs());
             }
         } else if (follower != null) {
-            follower.onTick();
+            follower.onTick(tickNumber);
             if (follower.getSilentTickCount() > context.getTimeoutTicks(roundTripMs)) {
                 LOGGER.info("shard {}: the leader of term {} is silent", log.getShardId(), log.getTerm());
                 becomeCandidate(0);

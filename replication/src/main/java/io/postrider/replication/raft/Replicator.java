@@ -55,10 +55,10 @@ final class Replicator {
                         < context.getSettings().frameBytes() / 2;
     }
 
-    void sendHeartbeat() {
+    void sendHeartbeat(boolean isDeferrable) {
         // A heartbeat can overtake a very large entry that is still queued, and must not report that entry as lost.
         long previousIndex = isProbing || peer.isWritable() ? sentIndex : windowStartIndex;
-        sendAppend(Math.max(previousIndex, index.getBaseIndex()), List.of());
+        sendAppend(Math.max(previousIndex, index.getBaseIndex()), List.of(), isDeferrable);
     }
 
     void sendNewEntries() {
@@ -79,7 +79,7 @@ final class Replicator {
         // A late duplicate does not show that the member is alive.
         if (response.sequence() > confirmedSequence) {
             confirmedSequence = response.sequence();
-            health.onResponse(roundTripMs);
+            health.onResponse(FollowerRole.isDeferrable(confirmedSequence) ? 0 : roundTripMs);
         }
         if (response.sequence() == confirmedSequence) {
             health.setReported(response.health());
@@ -98,11 +98,11 @@ final class Replicator {
         // The match index falls if the member's disk was rolled back.
         health.setMatchIndex(Math.min(health.getMatchIndex(), response.index()));
         sentIndex = response.index();
-        minResponseSequence = leader.allocateSequence();
+        minResponseSequence = leader.allocateSequence(false);
         if (sentIndex < index.getBaseIndex()) {
             listener.offerSnapshot(peer);
         } else {
-            sendHeartbeat();
+            sendHeartbeat(false);
         }
     }
 
@@ -141,15 +141,15 @@ final class Replicator {
     }
 
     private void sendEntries(List<LogRecord> entries) {
-        sendAppend(sentIndex, entries);
+        sendAppend(sentIndex, entries, false);
         sentIndex += entries.size();
     }
 
-    private void sendAppend(long previousIndex, List<LogRecord> entries) {
+    private void sendAppend(long previousIndex, List<LogRecord> entries, boolean isDeferrable) {
         ShardLog log = context.log();
         Message append = new Message.Append(
                 log.getTerm(),
-                leader.allocateSequence(),
+                leader.allocateSequence(isDeferrable),
                 index.getPosition(previousIndex),
                 log.getCommitIndex(),
                 leader.getReplicatedIndex(),

@@ -44,6 +44,9 @@ final class Discovery {
     private static final int MAX_ADMISSION_DELAY_MS = 60_000;
     private static final int MAX_CLAIM_COUNT = 8192;
 
+    /** An empty seed calls the other acceptors itself before it can found a cluster, so they rarely need to announce. */
+    private static final int ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT = 16;
+
     private final NodeAgent agent;
     private final EventLoop loop;
     private final Topology.NodeEntry self;
@@ -60,9 +63,10 @@ final class Discovery {
     private final Set<NodeInfo> calledNodes = new HashSet<>();
     private volatile @Nullable ClusterContact contact;
     private boolean hostsCatalog;
+    private boolean isAcceptor;
     private boolean hasReportedConflict;
     private boolean isDelayed;
-    private int roundCount;
+    private long roundCount;
     private long lookupIntervalMs = MIN_LOOKUP_INTERVAL_MS;
     private long nextAdmissionMs;
 
@@ -158,7 +162,7 @@ final class Discovery {
         Set<NodeInfo> targets = new LinkedHashSet<>();
         List<Long> silentIds = List.copyOf(silentNodes.keySet());
         boolean isSearching = current == null && !isDelayed;
-        if (isSearching || hostsCatalog) {
+        if (isSearching || (hostsCatalog && (!isAcceptor || roundCount % ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT == 0))) {
             targets.addAll(formation.getAcceptors());
         }
         if (isSearching) {
@@ -179,8 +183,8 @@ final class Discovery {
             listAddresses(silentIds).forEach(addresses::offerAddress);
         }
         targets.forEach(target -> callNode(target, silentIds));
-        roundCount = Math.min(roundCount + 1, 100);
-        ROUND_BACKOFF.scheduleRetry(loop, current == null ? roundCount / 4 : roundCount + 4, this::runRound);
+        int retryCount = (int) Math.min(++roundCount, 100);
+        ROUND_BACKOFF.scheduleRetry(loop, current == null ? retryCount / 4 : retryCount + 4, this::runRound);
     }
 
     private void callNode(NodeInfo node, List<Long> silentIds) {
@@ -192,6 +196,9 @@ final class Discovery {
     private void sendDiscover(NodeInfo node, List<Long> silentIds, Runnable onDone) {
         caller.callNode(node, new ClusterRequest.Discover(self, contact, silentIds), response -> {
             if (response instanceof ClusterResponse.Discovered discovered) {
+                isAcceptor |=
+                        discovered.addresses().getFirst().id() == self.info().id()
+                                && formation.getAcceptors().contains(node);
                 if (discovered.delayMs() == 0) {
                     learnContact(discovered.contact());
                 } else if (!isDelayed) {

@@ -222,6 +222,13 @@ final class NodeLoop implements HostListener {
     }
 
     @Override
+    public void onTick(long tickNumber) {
+        if (tickNumber % ShardSupervisor.TICKS_PER_CHECK == 0) {
+            List.copyOf(supervisors.values()).forEach(ShardSupervisor::runPeriodicCheck);
+        }
+    }
+
+    @Override
     public void onMembershipChanged(Replica replica) {
         Objects.requireNonNull(supervisors.get(replica.getShardId())).scheduleCheck();
     }

@@ -24,9 +24,12 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps one replica and the catalog informed of each other, and runs the leader's placement work. */
 final class ShardSupervisor {
+    static final int TICKS_PER_CHECK = 3;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardSupervisor.class);
     private static final int MIN_CHECK_INTERVAL_MS = 10;
     private static final int MAX_CHECK_INTERVAL_MS = 1000;
+    private static final int MAX_SKIPPED_CHECK_COUNT = 10;
     private static final int PLAN_QUERY_INTERVAL_MS = 5000;
     private static final int PEER_TIMEOUT_MS = 2000;
     private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
@@ -49,6 +52,8 @@ final class ShardSupervisor {
     private int checkIntervalMs;
     private long reportedVersion;
     private int reportFailureCount;
+    private int skippedCheckCount;
+    private boolean isPlanReached;
     private boolean isReporting;
     private boolean isClosed;
 
@@ -84,7 +89,16 @@ final class ShardSupervisor {
         timer.cancel();
         checkIntervalMs = MIN_CHECK_INTERVAL_MS;
         if (!isClosed) {
-            timer = eventLoop.schedule(0, TimeUnit.MILLISECONDS, this::runCheck);
+            timer = eventLoop.schedule(0, TimeUnit.MILLISECONDS, this::runScheduledCheck);
+        }
+    }
+
+    /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
+    void runPeriodicCheck() {
+        if (isPlanReached && replica.isConnected() && ++skippedCheckCount <= MAX_SKIPPED_CHECK_COUNT) {
+            leaderlessAge.restart();
+        } else if (!isClosed && checkIntervalMs >= MAX_CHECK_INTERVAL_MS) {
+            runCheck();
         }
     }
 
@@ -155,12 +169,22 @@ final class ShardSupervisor {
         scheduleCheck();
     }
 
+    private void runScheduledCheck() {
+        if (checkIntervalMs < MAX_CHECK_INTERVAL_MS) {
+            timer = eventLoop.schedule(checkIntervalMs, TimeUnit.MILLISECONDS, this::runScheduledCheck);
+            checkIntervalMs = checkIntervalMs * 5 / 4;
+        }
+        runCheck();
+    }
+
     private void runCheck() {
-        timer = eventLoop.schedule(checkIntervalMs, TimeUnit.MILLISECONDS, this::runCheck);
-        checkIntervalMs = Math.min(MAX_CHECK_INTERVAL_MS, checkIntervalMs * 5 / 4);
+        skippedCheckCount = 0;
+        isPlanReached = false;
         checkPeers(replica.getStatus());
         if (agent.getRegistration().findPlan(replica.getShardId()) != null) {
             planAge.restart();
+            NodeInfo leader = replica.getLeader();
+            isPlanReached = plan != null && leader != null && plan.isReachedBy(replica.getMembership(), leader.id());
         } else if (planAge.getElapsedMs() >= PLAN_QUERY_INTERVAL_MS) {
             planAge.restart();
             queryPlan();

@@ -31,8 +31,8 @@ class LeadershipTest {
         cluster.scheduler.runFor(5000);
         int[] frameCount = {0};
         cluster.network.addFilter((_, _, _, _, _) -> ++frameCount[0] > 0);
-        cluster.scheduler.runFor(6000);
-        assertThat(frameCount[0]).isEqualTo(40);
+        cluster.scheduler.runFor(9600);
+        assertThat(frameCount[0]).isEqualTo(64);
         first.process.pause();
         assertThat(cluster.tryCommitEntry(0, 1900)).isTrue();
     }
