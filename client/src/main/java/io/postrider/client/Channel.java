@@ -85,9 +85,9 @@ public final class Channel {
         }
     }
 
-    /** Reads the memory that {@link #deliverMessage} needs. The result has no meaning. */
-    long prefetchState() {
-        return channel == null ? 0 : deliveredBytes + channel.prefetchState();
+    /** Reads what {@link #deliverMessage} needs, for a depth from 0 to 2. The result has no meaning. */
+    long prefetchState(int depth) {
+        return channel == null || depth == 0 ? releasedBytes : channel.prefetchState(depth - 1);
     }
 
     void deliverMessage(byte[] body, int offset, int length) {
@@ -226,6 +226,16 @@ public final class Channel {
         @Override
         public void onFailed(Failure reason, boolean inDoubt) {
             failChannel(new PostriderException(reason, inDoubt));
+        }
+
+        @Override
+        public long prefetchState(int depth) {
+            return switch (depth) {
+                case 0 -> 0;
+                case 1 -> releasedBytes + (waiters == null ? 0 : 1);
+                // The type check reads the header of the application's listener.
+                default -> (Object) listener instanceof Channel ? 1 : 0;
+            };
         }
     }
 }

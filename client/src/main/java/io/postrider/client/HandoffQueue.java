@@ -2,6 +2,7 @@ package io.postrider.client;
 
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.sending.SendChannel;
@@ -168,7 +169,7 @@ final class HandoffQueue {
 
     private static final class Segment {
         private final ByteWriter bytes;
-        private final List<Channel> channels = new ArrayList<>();
+        private List<Channel> channels = new ArrayList<>();
 
         @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.
         private long prefetchResult;
@@ -184,11 +185,13 @@ final class HandoffQueue {
             channels.add(channel);
         }
 
-        /** In this short loop the cache misses of different channels overlap; during delivery each would stall alone. */
+        /** In these short loops the cache misses of different channels overlap; during delivery each would stall alone. */
         private void prefetchChannels() {
-            long total = 0;
-            for (int index = 0; index < channels.size(); index++) {
-                total += channels.get(index).prefetchState();
+            long total = Slice.prefetchBytes(bytes.getArray(), 0, bytes.getSize());
+            for (int depth = 0; depth < 3; depth++) {
+                for (int index = 0; index < channels.size(); index++) {
+                    total += channels.get(index).prefetchState(depth);
+                }
             }
             prefetchResult = total;
         }
@@ -202,7 +205,8 @@ final class HandoffQueue {
                 channel.deliverMessage(array, position + Integer.BYTES, length);
                 position += Integer.BYTES + length;
             }
-            channels.clear();
+            // Storing a reference in an old array costs a memory fence and work for the collector.
+            channels = new ArrayList<>(channels.size());
             bytes.truncate(0);
         }
     }

@@ -74,5 +74,10 @@ public interface ClusterAccess {
          * @param inDoubt whether an unacknowledged message may have been saved by an attempt that got no answer
          */
         void onFailed(Failure failure, boolean inDoubt);
+
+        /** Reads the objects that {@link #onAcknowledged} reaches through {@code depth} references. The result has no meaning. */
+        default long prefetchState(int depth) {
+            return 0;
+        }
     }
 }

@@ -5,38 +5,30 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The runs of one append request, kept in parallel arrays until its response tells each channel the outcome. */
+/** The runs of one append request, kept until its response tells each channel the outcome. */
 final class AppendBatch {
-    private SendChannel[] channels;
-    private long[] lastSequences;
-    private int[] attempts;
-    private int runCount;
+    private final List<Run> runs;
     private @Nullable ShardCall call;
 
+    /** {@code byteCount} excludes the header of the run. */
+    record Run(SendChannel channel, int attempt, long lastSequence, int messageCount, int byteCount) {}
+
     AppendBatch(int capacity) {
-        channels = new SendChannel[capacity];
-        lastSequences = new long[capacity];
-        attempts = new int[capacity];
+        runs = new ArrayList<>(capacity);
     }
 
-    void addRun(SendChannel channel, long lastSequence, int attempt) {
-        if (runCount == channels.length) {
-            channels = Arrays.copyOf(channels, 2 * runCount);
-            lastSequences = Arrays.copyOf(lastSequences, 2 * runCount);
-            attempts = Arrays.copyOf(attempts, 2 * runCount);
-        }
-        channels[runCount] = channel;
-        lastSequences[runCount] = lastSequence;
-        attempts[runCount++] = attempt;
+    void addRun(Run run) {
+        runs.add(run);
     }
 
     int getRunCount() {
-        return runCount;
+        return runs.size();
     }
 
     void setCall(ShardCall call) {
@@ -46,9 +38,9 @@ final class AppendBatch {
     /** Adds the channels that still wait for this batch to {@code waiting}, and returns whether there is any. */
     boolean collectWaitingChannels(Set<SendChannel> waiting) {
         boolean found = false;
-        for (int index = 0; index < runCount; index++) {
-            if (channels[index].isCurrentAttempt(attempts[index])) {
-                waiting.add(channels[index]);
+        for (Run run : runs) {
+            if (run.channel().isCurrentAttempt(run.attempt())) {
+                waiting.add(run.channel());
                 found = true;
             }
         }
@@ -58,9 +50,7 @@ final class AppendBatch {
     /** Stops retransmission, after which the outcome of every run stays unknown. */
     void abandonRuns() {
         Objects.requireNonNull(call).cancel();
-        for (int index = 0; index < runCount; index++) {
-            channels[index].finishRun(0, lastSequences[index]);
-        }
+        runs.forEach(run -> run.channel().finishRun(0, run.lastSequence()));
     }
 
     void deliverResponse(SendContext context, Response response) {
@@ -70,23 +60,34 @@ final class AppendBatch {
             appended.destinationShardIds().forEach(context.shards::connectToShard);
             appended.refusals().forEach(refusal -> refusals.put(refusal.runIndex(), refusal));
         }
-        for (int index = 0; index < runCount; index++) {
+        for (int index = 0; index < runs.size(); index++) {
             if (index % SendContext.PREFETCH_COUNT == 0) {
-                context.prefetchChannels(Arrays.asList(channels).subList(index, runCount));
+                context.prefetchResult = prefetchChannels(index);
             }
-            SendChannel channel = channels[index];
+            Run run = runs.get(index);
+            SendChannel channel = run.channel();
             DataResponse.RunRefusal refusal = refusals.isEmpty() ? null : refusals.get(index);
-            long inDoubtSequence = retransmitted ? lastSequences[index] : 0;
+            long inDoubtSequence = retransmitted ? run.lastSequence() : 0;
             if (response instanceof Failure failure) {
-                channel.finishRun(0, failure.pending() ? lastSequences[index] : inDoubtSequence);
-                channel.onBatchFailed(attempts[index], failure);
+                channel.finishRun(0, failure.pending() ? run.lastSequence() : inDoubtSequence);
+                channel.onBatchFailed(run.attempt(), failure);
             } else if (refusal != null) {
                 channel.finishRun(refusal.lastSequence(), inDoubtSequence);
-                channel.onRunRefused(attempts[index], refusal);
+                channel.onRunRefused(run.attempt(), refusal);
             } else {
-                channel.onRunSaved(attempts[index]);
-                channel.finishRun(lastSequences[index], 0);
+                channel.onRunSaved(run);
             }
         }
+    }
+
+    private long prefetchChannels(int firstIndex) {
+        int endIndex = Math.min(runs.size(), firstIndex + SendContext.PREFETCH_COUNT);
+        long sum = 0;
+        for (int depth = 0; depth < 4; depth++) {
+            for (int index = firstIndex; index < endIndex; index++) {
+                sum += runs.get(index).channel().prefetchForAcknowledgement(depth);
+            }
+        }
+        return sum;
     }
 }

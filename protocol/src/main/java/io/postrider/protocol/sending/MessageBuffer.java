@@ -2,20 +2,32 @@ package io.postrider.protocol.sending;
 
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
-import java.util.ArrayList;
-import java.util.List;
+import io.postrider.protocol.codec.Slice;
+import org.jspecify.annotations.Nullable;
 
-/** The unacknowledged messages of one channel in their wire layout: first those that were sent, then the others. */
+/**
+ * The unacknowledged messages of one channel in their wire layout: first those that were sent, then the others. They
+ * are in a pooled block if one is available, and otherwise in a dedicated array. An empty buffer has neither.
+ */
 final class MessageBuffer {
-    private static final int INITIAL_CAPACITY = 256;
-    private static final int CACHE_LINE_BYTES = 64;
+    private final BlockPool pool;
 
-    private byte[] array = new byte[INITIAL_CAPACITY];
+    private byte @Nullable [] dedicatedArray;
+    private int blockPosition;
+    private int capacity;
     private int startPosition;
     private int byteCount;
     private int messageCount;
     private int sentBytes;
     private int sentCount;
+
+    MessageBuffer(BlockPool pool) {
+        this.pool = pool;
+    }
+
+    boolean isEmpty() {
+        return messageCount == 0;
+    }
 
     int getByteCount() {
         return byteCount;
@@ -33,22 +45,29 @@ final class MessageBuffer {
         return sentCount;
     }
 
-    /** Reads the first cache lines of the content. The result has no meaning. */
-    int prefetchContent() {
-        int position = Math.min(startPosition + sentBytes, array.length - 2 * CACHE_LINE_BYTES);
-        return array[position] + array[position + CACHE_LINE_BYTES] + array[position + 2 * CACHE_LINE_BYTES - 1];
+    /** Reads the first and the last field. The result has no meaning. */
+    int prefetchFields() {
+        return blockPosition + (dedicatedArray == null ? 0 : 1);
+    }
+
+    /** Reads the start, middle and end of the unsent messages. The result has no meaning. */
+    int prefetchUnsent() {
+        if (sentBytes == byteCount) {
+            return 0;
+        }
+        byte[] array = getArray();
+        int first = startPosition + sentBytes;
+        int last = startPosition + byteCount - 1;
+        return array[first] + array[(first + last) >>> 1] + array[last];
     }
 
     void addMessage(byte[] body, int offset, int length) {
         int requiredBytes = Math.addExact(byteCount, Integer.BYTES + length);
-        if (requiredBytes > array.length - startPosition) {
-            // Compacting only when half the array is free keeps the cost per byte constant.
-            long capacity = Math.min((long) requiredBytes + byteCount, Integer.MAX_VALUE - 8);
-            byte[] destination = capacity <= array.length ? array : new byte[(int) capacity];
-            System.arraycopy(array, startPosition, destination, 0, byteCount);
-            array = destination;
-            startPosition = 0;
+        if (requiredBytes > capacity - (startPosition - blockPosition)) {
+            // Leaving as much free space as was copied keeps the cost per byte constant.
+            ensureCapacity((int) Math.min((long) requiredBytes + byteCount, Integer.MAX_VALUE - 8));
         }
+        byte[] array = getArray();
         int position = startPosition + byteCount;
         LittleEndian.putInt(array, position, length);
         System.arraycopy(body, offset, array, position + Integer.BYTES, length);
@@ -58,6 +77,7 @@ final class MessageBuffer {
 
     /** Writes unsent messages until they reach {@code targetBytes}, marks them as sent and returns their count. */
     int writeUnsent(ByteWriter writer, int targetBytes) {
+        byte[] array = getArray();
         int position = startPosition + sentBytes;
         int length = byteCount - sentBytes;
         int count = messageCount - sentCount;
@@ -75,16 +95,30 @@ final class MessageBuffer {
         return count;
     }
 
-    void removeFirst(int count) {
+    /** Returns the size of the first {@code count} messages. */
+    int measureFirst(int count) {
+        byte[] array = getArray();
         int length = 0;
         for (int index = 0; index < count; index++) {
             length += Integer.BYTES + LittleEndian.getInt(array, startPosition + length);
         }
+        return length;
+    }
+
+    /** Removes the first {@code count} messages, which have {@code length} bytes. */
+    void removeFirst(int count, int length) {
         startPosition += length;
         byteCount -= length;
         messageCount -= count;
         sentBytes = Math.max(0, sentBytes - length);
         sentCount = Math.max(0, sentCount - count);
+        if (messageCount == 0) {
+            releaseStorage();
+        }
+    }
+
+    void clear() {
+        removeFirst(messageCount, byteCount);
     }
 
     void markAllUnsent() {
@@ -92,39 +126,35 @@ final class MessageBuffer {
         sentCount = 0;
     }
 
-    /** Recycles small buffers, so that an idle channel holds none and a busy one allocates none. */
-    static final class Pool {
-        private static final int MAX_POOLED_CAPACITY = 1024;
-        private static final int MAX_BUFFER_COUNT = 1 << 15;
-
-        private final List<MessageBuffer> buffers = new ArrayList<>();
-        private int acquiredCount;
-
-        @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.
-        private int prefetchResult;
-
-        MessageBuffer acquireBuffer() {
-            if (buffers.isEmpty()) {
-                return new MessageBuffer();
-            }
-            if (++acquiredCount % SendContext.PREFETCH_COUNT == 0) {
-                for (int index = Math.max(0, buffers.size() - SendContext.PREFETCH_COUNT);
-                        index < buffers.size();
-                        index++) {
-                    prefetchResult += buffers.get(index).prefetchContent();
-                }
-            }
-            return buffers.removeLast();
-        }
-
-        void releaseBuffer(MessageBuffer buffer) {
-            if (buffer.array.length <= MAX_POOLED_CAPACITY && buffers.size() < MAX_BUFFER_COUNT) {
-                buffer.startPosition = 0;
-                buffer.byteCount = 0;
-                buffer.messageCount = 0;
-                buffer.markAllUnsent();
-                buffers.addLast(buffer);
+    /** Moves the messages to the start of a block or array of at least {@code minCapacity} bytes. */
+    private void ensureCapacity(int minCapacity) {
+        byte[] source = capacity == 0 ? Slice.EMPTY.array() : getArray();
+        int sourcePosition = startPosition;
+        if (minCapacity > capacity) {
+            releaseStorage();
+            boolean isSmall = minCapacity <= BlockPool.MAX_BLOCK_BYTES;
+            capacity = isSmall ? BlockPool.roundUpSize(minCapacity) : minCapacity;
+            blockPosition = isSmall ? pool.acquireBlock(capacity) : BlockPool.NO_BLOCK;
+            if (blockPosition == BlockPool.NO_BLOCK) {
+                dedicatedArray = new byte[capacity];
+                blockPosition = 0;
             }
         }
+        startPosition = blockPosition;
+        System.arraycopy(source, sourcePosition, getArray(), startPosition, byteCount);
+    }
+
+    private void releaseStorage() {
+        if (dedicatedArray == null && capacity > 0) {
+            pool.releaseBlock(blockPosition, capacity);
+        }
+        dedicatedArray = null;
+        blockPosition = 0;
+        capacity = 0;
+        startPosition = 0;
+    }
+
+    private byte[] getArray() {
+        return dedicatedArray != null ? dedicatedArray : pool.getArray(capacity);
     }
 }

@@ -39,7 +39,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     private final SendContext context;
     private final @Nullable SenderSession session;
     private final ClusterAccess.ChannelListener listener;
-    private @Nullable MessageBuffer buffer;
+    private final MessageBuffer buffer;
+
     private @Nullable Failure stallReason;
     private Cancellable pendingStep = Cancellable.NONE;
     private int channelId;
@@ -67,6 +68,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         this.context = context;
         this.session = session;
         this.listener = listener;
+        buffer = new MessageBuffer(context.blocks);
     }
 
     /** Implements {@link ClusterAccess#resumeChannel}. */
@@ -106,9 +108,6 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         if (closed) {
             return;
         }
-        if (buffer == null) {
-            buffer = context.buffers.acquireBuffer();
-        }
         buffer.addMessage(body, offset, length);
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
@@ -119,7 +118,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     /** Returns the size of the unacknowledged messages. */
     public int getBufferedBytes() {
-        return buffer == null ? 0 : buffer.getByteCount();
+        return buffer.getByteCount();
     }
 
     /** Returns the retryable refusal, such as {@code BACKLOG_FULL}, that the channel is waiting out. */
@@ -129,14 +128,14 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     /** Returns whether an unacknowledged message may be saved although the channel sends nothing more. */
     public boolean isInDoubt() {
-        return buffer != null && (unansweredRunCount > 0 || inDoubtSequence > acknowledgedSequence);
+        return !buffer.isEmpty() && (unansweredRunCount > 0 || inDoubtSequence > acknowledgedSequence);
     }
 
     @Override
     public void cancel() {
         endAttempt();
         closed = true;
-        buffer = null;
+        buffer.clear();
         if (session != null) {
             session.removeChannel(this);
         }
@@ -151,9 +150,19 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         return executeOperation(new Operation.CloseChannel(channelId), (_, _) -> onClosed.run());
     }
 
-    /** Reads the memory that the next step needs; see {@link SendContext#PREFETCH_COUNT}. The result has no meaning. */
-    public long prefetchState() {
-        return getMailboxId() + (buffer == null ? 0 : buffer.prefetchContent()) + (stallReason == null ? attempt : 0);
+    /** Reads this object at depth 0, and otherwise its buffer; see {@link SendContext#PREFETCH_COUNT}. */
+    public long prefetchState(int depth) {
+        return depth == 0 ? getMailboxId() + (closed ? 1 : 0) + (stallReason == null ? 0 : 1) : buffer.prefetchFields();
+    }
+
+    /** Reads what {@link #writeRun} needs, for a depth from 0 to 2. */
+    long prefetchForRun(int depth) {
+        return depth < 2 ? prefetchState(depth) : buffer.prefetchUnsent();
+    }
+
+    /** Reads what {@link #onRunSaved} needs, for a depth from 0 to 3. */
+    long prefetchForAcknowledgement(int depth) {
+        return prefetchState(depth) + (depth == 0 ? 0 : listener.prefetchState(depth - 1));
     }
 
     boolean isQueuedAt(int shardId) {
@@ -168,7 +177,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     int writeRun(ByteWriter writer, AppendBatch batch, int targetBytes) {
         queuedShardId = NOT_QUEUED;
         int readyBytes = getReadyBytes();
-        if (buffer == null || readyBytes <= 0) {
+        if (readyBytes <= 0) {
             return 0;
         }
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
@@ -179,7 +188,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         LittleEndian.putLong(array, position + MessageRun.FIRST_SEQUENCE, firstSequence);
         LittleEndian.putInt(array, position + MessageRun.CHANNEL_ID, channelId);
         LittleEndian.putInt(array, position + MessageRun.MESSAGE_COUNT, messageCount);
-        batch.addRun(this, firstSequence + messageCount - 1, attempt);
+        int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
+        batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;
         if (getReadyBytes() > 0) {
             joinQueue();
@@ -191,28 +201,34 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     void finishRun(long savedSequence, long unknownSequence) {
         unansweredRunCount--;
         inDoubtSequence = Math.max(inDoubtSequence, unknownSequence);
-        if (buffer == null || savedSequence <= acknowledgedSequence) {
+        if (buffer.isEmpty() || savedSequence <= acknowledgedSequence) {
             return;
         }
         // An earlier leader of an outbox may have sent more than this channel has been given so far.
         int savedCount = (int) Math.min(savedSequence - acknowledgedSequence, buffer.getMessageCount());
-        acknowledgedSequence += savedCount;
-        if (savedCount == buffer.getMessageCount()) {
-            context.buffers.releaseBuffer(buffer);
-            buffer = null;
-        } else {
-            buffer.removeFirst(savedCount);
-            enqueueIfReady();
-        }
-        listener.onAcknowledged(acknowledgedSequence);
+        acknowledgeMessages(savedCount, buffer.measureFirst(savedCount));
     }
 
-    void onRunSaved(int runAttempt) {
-        if (isCurrentAttempt(runAttempt)) {
+    void onRunSaved(AppendBatch.Run run) {
+        if (isCurrentAttempt(run.attempt())) {
             confirmLocation();
             retryCount = 0;
             stallReason = null;
         }
+        if (!closed && run.lastSequence() - run.messageCount() == acknowledgedSequence) {
+            // The usual case does not read the messages, which have left the processor's cache.
+            unansweredRunCount--;
+            acknowledgeMessages(run.messageCount(), run.byteCount());
+        } else {
+            finishRun(run.lastSequence(), 0);
+        }
+    }
+
+    private void acknowledgeMessages(int messageCount, int byteCount) {
+        acknowledgedSequence += messageCount;
+        buffer.removeFirst(messageCount, byteCount);
+        enqueueIfReady();
+        listener.onAcknowledged(acknowledgedSequence);
     }
 
     void onRunRefused(int runAttempt, DataResponse.RunRefusal refusal) {
@@ -351,14 +367,12 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         attempt++;
         paused = true;
         queuedShardId = NOT_QUEUED;
-        if (buffer != null) {
-            buffer.markAllUnsent();
-        }
+        buffer.markAllUnsent();
     }
 
     /** Returns the unsent bytes that the window admits. A message that starts inside the window is sent whole. */
     private int getReadyBytes() {
-        if (paused || buffer == null) {
+        if (paused) {
             return 0;
         }
         int windowBytes = retryCount == 0 ? WINDOW_BYTES : PROBE_WINDOW_BYTES;

@@ -13,15 +13,17 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** What all senders and channels of one event loop share. */
 public final class SendContext {
-    /** The objects that one short loop reads ahead. Their cache misses overlap, where in use each would stall alone. */
-    static final int PREFETCH_COUNT = 64;
+    /**
+     * The channels that are read ahead, in one short loop per depth of references. Their cache misses then overlap,
+     * where in use each would stall alone.
+     */
+    static final int PREFETCH_COUNT = 128;
 
     /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
     long prefetchResult;
@@ -31,7 +33,7 @@ public final class SendContext {
     final Locator locator;
     final OperationDispatcher operations;
     final TopologySource topology;
-    final MessageBuffer.Pool buffers = new MessageBuffer.Pool();
+    final BlockPool blocks = new BlockPool();
     final Map<String, SenderSession> namedSessions = new HashMap<>();
 
     private final Int2ObjectOpenHashMap<ShardSender> shardSenders = new Int2ObjectOpenHashMap<>();
@@ -59,13 +61,6 @@ public final class SendContext {
             shardSenders.put(shardId, sender);
         }
         return sender;
-    }
-
-    void prefetchChannels(Iterable<SendChannel> channels) {
-        Iterator<SendChannel> iterator = channels.iterator();
-        for (int count = 0; count < PREFETCH_COUNT && iterator.hasNext(); count++) {
-            prefetchResult += iterator.next().prefetchState();
-        }
     }
 
     /** Returns an empty writer whose content is valid until the next call. */

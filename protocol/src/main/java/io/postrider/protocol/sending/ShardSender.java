@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +38,7 @@ final class ShardSender {
 
     private final SendContext context;
     private final int shardId;
-    private final ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
+    private ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
     private final Map<AppendBatch, Integer> bytesByBatch = new LinkedHashMap<>();
     /** An estimate, since a queued channel may have moved or failed. */
     private long readyBytes;
@@ -150,7 +151,7 @@ final class ShardSender {
         int messageCount = 0;
         for (int index = 0; !readyChannels.isEmpty() && writer.getSize() < FULL_BATCH_BYTES; index++) {
             if (index % SendContext.PREFETCH_COUNT == 0) {
-                context.prefetchChannels(readyChannels);
+                prefetchChannels();
             }
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
@@ -158,6 +159,10 @@ final class ShardSender {
             }
         }
         urgent = false;
+        if (readyChannels.isEmpty()) {
+            // Storing a reference in an old array costs a memory fence and work for the collector.
+            readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
+        }
         readyBytes = readyChannels.isEmpty() ? 0 : Math.max(0, readyBytes - writer.getSize());
         if (messageCount == 0) {
             return;
@@ -176,6 +181,17 @@ final class ShardSender {
             releaseBatch(batch);
             batch.deliverResponse(context, response);
         }));
+    }
+
+    private void prefetchChannels() {
+        long sum = 0;
+        for (int depth = 0; depth < 3; depth++) {
+            Iterator<SendChannel> iterator = readyChannels.iterator();
+            for (int count = 0; count < SendContext.PREFETCH_COUNT && iterator.hasNext(); count++) {
+                sum += iterator.next().prefetchForRun(depth);
+            }
+        }
+        context.prefetchResult = sum;
     }
 
     private void releaseBatch(AppendBatch batch) {

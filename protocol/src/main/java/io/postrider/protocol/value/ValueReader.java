@@ -216,20 +216,32 @@ public final class ValueReader {
     }
 
     public void skipValue() {
+        if (skipScalar()) {
+            return;
+        }
+        switch (peekTag()) {
+            case ValueTag.DATE -> skip(1 + Double.BYTES);
+            case ValueTag.UTF16, ValueTag.BYTES, ValueTag.BIGINT -> skipContent();
+            default -> validateNext(Values.MAX_DEPTH);
+        }
+    }
+
+    /** Consumes the next value and returns true if it has no identity and any content is valid for its tag. */
+    boolean skipScalar() {
         int tag = peekTag();
         switch (tag) {
             case ValueTag.INT32 -> skip(1 + Integer.BYTES);
-            case ValueTag.FLOAT64, ValueTag.DATE -> skip(1 + Double.BYTES);
-            case ValueTag.LATIN1, ValueTag.UTF16, ValueTag.BYTES, ValueTag.BIGINT -> skipContent();
+            case ValueTag.FLOAT64 -> skip(1 + Double.BYTES);
+            case ValueTag.LATIN1 -> skipContent();
             case ValueTag.NULL, ValueTag.UNDEFINED, ValueTag.HOLE, ValueTag.FALSE, ValueTag.TRUE -> position++;
             default -> {
-                if (tag >= ValueTag.SMALL_INTEGER) {
-                    position++;
-                } else {
-                    validateNext(Values.MAX_DEPTH);
+                if (tag < ValueTag.SMALL_INTEGER) {
+                    return false;
                 }
+                position++;
             }
         }
+        return true;
     }
 
     private void validateNext(int maxNestingDepth) {

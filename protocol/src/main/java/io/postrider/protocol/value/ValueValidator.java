@@ -59,7 +59,9 @@ final class ValueValidator {
     private void validateElements(long count, int depth) {
         Values.checkDepth(depth, maxDepth);
         for (long index = 0; index < count; index++) {
-            validateValue(depth);
+            if (!reader.skipScalar()) {
+                validateValue(depth);
+            }
         }
     }
 }
