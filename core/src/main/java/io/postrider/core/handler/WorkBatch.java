@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The input and output of one {@link HandlerWorker#submit} call. A slot has at most one task in a batch.
  *
  * <p>A task that ran to its end, emitted no effect and was not asked to commit has no result. Every other task has
- * exactly one. The batch and its task objects are reused.
+ * exactly one. The batch is reused.
  */
 public final class WorkBatch {
     /** Slots to free. A slot may already be empty. */
@@ -29,8 +29,7 @@ public final class WorkBatch {
     /** The code whose runs the worker has found to be slow. */
     public final List<String> slowCodeHashes = new ArrayList<>();
 
-    private final List<Task> tasks = new ArrayList<>();
-    private int taskCount;
+    private List<Task> tasks = new ArrayList<>();
 
     /** Lengthens the time after which the worker cuts a task short. */
     public int minTimeSliceMs;
@@ -62,14 +61,13 @@ public final class WorkBatch {
 
     /** Appends a task whose fields the caller must set. */
     public Task addTask() {
-        if (taskCount == tasks.size()) {
-            tasks.add(new Task());
-        }
-        return tasks.get(taskCount++);
+        Task task = new Task();
+        tasks.add(task);
+        return task;
     }
 
     public int getTaskCount() {
-        return taskCount;
+        return tasks.size();
     }
 
     public Task getTask(int taskIndex) {
@@ -82,6 +80,7 @@ public final class WorkBatch {
         records.truncate(0);
         results.clear();
         slowCodeHashes.clear();
-        taskCount = 0;
+        // Storing a reference in an old object costs a memory fence and work for the collector.
+        tasks = new ArrayList<>(tasks.size());
     }
 }

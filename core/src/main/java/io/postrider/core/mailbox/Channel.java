@@ -1,16 +1,22 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.SenderIdentity;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one sender's messages to one mailbox. */
 public final class Channel {
     public final int id;
     public final Sender sender;
-    public long lastSequence;
     /** A closed channel remains only until its traffic has left the statistics. */
     public boolean closed;
 
-    // The values of lastSequence at the last two sweeps give idleness and traffic at no cost per message.
+    /** Set when the channel is added. */
+    @Nullable
+    MailboxHotFields mailbox;
+    /** The last sequence number, except while the mailbox has selected this channel and holds that number. */
+    long unselectedSequence;
+
+    // The sequence numbers at the last two sweeps give idleness and traffic at no cost per message.
     private long sweptSequence;
     private long earlierSweptSequence;
     private int idleMinutes;
@@ -31,7 +37,7 @@ public final class Channel {
     public Channel(int id, Sender sender, long lastSequence) {
         this.id = id;
         this.sender = sender;
-        this.lastSequence = lastSequence;
+        unselectedSequence = lastSequence;
         sweptSequence = lastSequence;
         earlierSweptSequence = lastSequence;
     }
@@ -44,20 +50,25 @@ public final class Channel {
         closed = image.closed();
     }
 
+    public long getLastSequence() {
+        return mailbox == null ? unselectedSequence : mailbox.getLastSequence(this);
+    }
+
     Image toImage() {
-        return new Image(id, sender.identity(), lastSequence, sweptSequence, earlierSweptSequence, idleMinutes, closed);
+        return new Image(
+                id, sender.identity(), getLastSequence(), sweptSequence, earlierSweptSequence, idleMinutes, closed);
     }
 
     public long getRecentMessageCount() {
-        return lastSequence - earlierSweptSequence;
+        return getLastSequence() - earlierSweptSequence;
     }
 
     /** Advances by one minute and returns whether the channel has expired. */
     boolean sweep(int maxIdleMinutes) {
-        idleMinutes = lastSequence == sweptSequence ? idleMinutes + 1 : 0;
+        idleMinutes = getLastSequence() == sweptSequence ? idleMinutes + 1 : 0;
         earlierSweptSequence = sweptSequence;
-        sweptSequence = lastSequence;
+        sweptSequence = getLastSequence();
         return idleMinutes > (closed ? 0 : maxIdleMinutes)
-                && (sender.identity().kind() != SenderIdentity.Kind.OUTBOX || lastSequence == 0);
+                && (sender.identity().kind() != SenderIdentity.Kind.OUTBOX || getLastSequence() == 0);
     }
 }

@@ -102,9 +102,15 @@ public final class Group extends GroupExecution {
 
     /** Returns whether the leader has an event or lifecycle handler to run, or a commit to obtain. */
     public boolean hasWork() {
+        observedNextOffset = mailbox.inbox.getNextOffset();
+        return hasObservedWork();
+    }
+
+    /** Like {@link #hasWork}, but ignores events added since its last call, and so reads no other object. */
+    public boolean hasObservedWork() {
         return error == null
                 && !removed
-                && (executedOffset < mailbox.inbox.getNextOffset()
+                && (executedOffset < observedNextOffset
                         || stopOffset <= executedOffset
                         || (proposedOffset < commitTargetOffset && hasUncommittedRuns()));
     }
@@ -157,6 +163,11 @@ public final class Group extends GroupExecution {
         if (timers != null) {
             timers.remove(name);
         }
+    }
+
+    /** Reads a field of each cache line. The result has no meaning. */
+    long prefetchFields() {
+        return executedOffset + timerWakeMs + stopOffset + (error == null ? 0 : 1);
     }
 
     void setTimers(List<Timer> value) {

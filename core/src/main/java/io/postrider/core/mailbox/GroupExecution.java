@@ -18,6 +18,9 @@ public abstract class GroupExecution {
     public int queuedLaneIndex = NONE;
     /** The events below this offset have run. */
     public long executedOffset;
+
+    /** The end of the inbox when the scheduler last read it. Each later event schedules the mailbox again. */
+    long observedNextOffset;
     /** The cursor once all proposed commits have applied. */
     public long proposedOffset;
     /** The version once all proposed commits have applied. */

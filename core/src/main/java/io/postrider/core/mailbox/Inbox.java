@@ -8,12 +8,18 @@ import io.postrider.protocol.model.Handler;
 import java.nio.charset.StandardCharsets;
 
 /** The retained events of a mailbox: a ring of {@link MessageStore} references, indexed by offset. */
-public final class Inbox {
-    private static final long[] EMPTY = new long[0];
+public class Inbox {
+    private static final long[] EMPTY = new long[1];
     private static final int MIN_CAPACITY = 8;
+    private static final int REFERENCES_PER_CACHE_LINE = 8;
+    private static final int MAX_PREFETCHED_REFERENCES = 256;
 
     private final MessageStore store;
     private long[] ring = EMPTY;
+
+    /** The ring's length minus 1, or 0 without a ring. With it, reading a slot does not wait for the array's header. */
+    private int indexMask;
+
     private long firstOffset;
     private long nextOffset;
     private long byteCount;
@@ -43,8 +49,17 @@ public final class Inbox {
         return ring[getIndex(offset)];
     }
 
-    long prefetch(long offset) {
-        return ring.length == 0 ? 0 : getReference(offset);
+    long prefetchOldestReferences() {
+        long sum = 0;
+        long lastOffset = Math.min(nextOffset, firstOffset + MAX_PREFETCHED_REFERENCES) - 1;
+        for (long offset = firstOffset; offset < lastOffset; offset += REFERENCES_PER_CACHE_LINE) {
+            sum += getReference(offset);
+        }
+        return sum + getReference(lastOffset);
+    }
+
+    int prefetchRecord(long offset) {
+        return offset >= firstOffset && offset < nextOffset ? store.prefetchRecord(getReference(offset)) : 0;
     }
 
     public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
@@ -126,7 +141,10 @@ public final class Inbox {
     /** Returns a copy that shares the records, and that is readable for as long as the store stays pinned. */
     public Inbox createView() {
         Inbox view = new Inbox(store);
-        view.ring = firstOffset == nextOffset ? EMPTY : ring.clone();
+        if (firstOffset < nextOffset) {
+            view.ring = ring.clone();
+            view.indexMask = indexMask;
+        }
         view.firstOffset = firstOffset;
         view.nextOffset = nextOffset;
         return view;
@@ -181,7 +199,7 @@ public final class Inbox {
     }
 
     private void addReference(long reference) {
-        if (nextOffset - firstOffset == ring.length) {
+        if (nextOffset - firstOffset > indexMask || indexMask == 0) {
             resizeReferences(Math.max(MIN_CAPACITY, ring.length * 2));
         }
         ring[getIndex(nextOffset++)] = reference;
@@ -194,9 +212,10 @@ public final class Inbox {
             resized[(int) offset & (capacity - 1)] = getReference(offset);
         }
         ring = resized;
+        indexMask = capacity - 1;
     }
 
     private int getIndex(long offset) {
-        return (int) offset & (ring.length - 1);
+        return (int) offset & indexMask;
     }
 }

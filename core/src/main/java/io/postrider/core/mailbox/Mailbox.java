@@ -10,22 +10,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one mailbox. All of it is replicated and travels with a move, except where a field says otherwise. */
-public final class Mailbox {
-    private static final Group[] NO_GROUPS = new Group[0];
+public final class Mailbox extends MailboxHotFields {
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
     private static final int WARM_UP_SAMPLE_BYTES = 16 << 10;
 
-    public final long id;
     public final String name;
-    public final Inbox inbox;
-    public final ChannelTable channels = new ChannelTable();
     public final RequestLog requests = new RequestLog();
 
     /** Increases with each move. */
     public long epoch = 1;
 
-    public Group[] groups = NO_GROUPS;
     public List<Subscription> subscriptions = List.of();
     /** The first move is in progress and has the id {@link #moveId}. */
     public List<PendingMove> moves = List.of();
@@ -37,57 +32,18 @@ public final class Mailbox {
     public int lastChannelId;
     public int lastGroupId;
     public long lastTimerGeneration;
-    public boolean deleting;
     public @Nullable String controller;
     public @Nullable Outbox outbox;
-    public @Nullable Diagnostics diagnostics;
 
     /** The last snapshot of this replica that needs nothing more from this mailbox. Not replicated. */
     public int snapshotNumber;
-    /** Whether the leader's scheduler knows of new events. Not replicated. */
-    public boolean scheduled;
-    /** Whether an operation on the leader waits for a change. Not replicated. */
-    public boolean watched;
 
     /** The undelivered bytes that the leader has counted in its node's budget. Not replicated. */
     public long chargedOutboxBytes;
-    /** Set on the leader while a move copies this mailbox. Not replicated. */
-    public @Nullable ChangeTracker changeTracker;
-
-    @Nullable
-    Channel lastUsedChannel;
 
     public Mailbox(long id, String name, MessageStore store) {
-        this.id = id;
+        super(id, store);
         this.name = name;
-        inbox = new Inbox(store);
-    }
-
-    public @Nullable Channel findChannel(int channelId) {
-        Channel channel = lastUsedChannel;
-        if (channel == null || channel.id != channelId) {
-            channel = channels.findById(channelId);
-            lastUsedChannel = channel;
-        }
-        return channel;
-    }
-
-    public void putChannel(Channel channel) {
-        channels.put(channel);
-        lastUsedChannel = channel;
-        recordChannelChange(channel.id);
-    }
-
-    public void removeChannel(int channelId) {
-        channels.remove(channelId);
-        lastUsedChannel = null;
-        recordChannelChange(channelId);
-    }
-
-    public void recordChannelChange(int channelId) {
-        if (changeTracker != null) {
-            changeTracker.recordChannelChange(channelId);
-        }
     }
 
     public @Nullable Group findGroup(int groupId) {
@@ -198,7 +154,7 @@ public final class Mailbox {
 
     public Outbox getOrCreateOutbox() {
         if (outbox == null) {
-            outbox = new Outbox(new Outbox.Counters(0, 0, 0, 0, 0));
+            outbox = new Outbox(this, new Outbox.Counters(0, 0, 0, 0, 0));
         }
         return outbox;
     }
@@ -215,7 +171,7 @@ public final class Mailbox {
     }
 
     public long getOutboxBytes() {
-        return outbox == null ? 0 : outbox.getByteCount();
+        return outboxBytes;
     }
 
     /** Returns the size of the outbox and the dead letters. The groups pause while it exceeds the limit. */

@@ -35,7 +35,7 @@ public final class MailboxAssembler {
             }
             case MailboxPart.Requests requests -> requests.entries().forEach(mailbox.requests::restore);
             case MailboxPart.OutboxRoutes routes -> {
-                Outbox outbox = new Outbox(routes.counters());
+                Outbox outbox = new Outbox(mailbox, routes.counters());
                 routes.routes().forEach(image -> outbox.routes.put(image.destination(), new Route(image)));
                 mailbox.outbox = outbox;
             }

@@ -6,6 +6,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class MessageStore {
     private long liveBytes;
     private long recordCount;
     private long chargedRecordCount;
+    /** The live bytes by page index. Releases reach pages at random, and this array stays in the processor's cache. */
+    private int[] pageLiveBytes = new int[1];
+
     private boolean pinned;
 
     /** Keeps the compiler from removing the prefetching loads. */
@@ -42,7 +46,6 @@ public final class MessageStore {
         final int index;
         final ByteBuffer buffer;
         int usedBytes;
-        int liveBytes;
         int age;
         boolean pinned;
         boolean sparse;
@@ -115,11 +118,13 @@ public final class MessageStore {
     /** Returns the length of the released record. */
     int release(long reference) {
         int length = getLength(reference);
-        Page page = getPage(reference);
-        page.liveBytes -= length;
+        int pageIndex = getPageIndex(reference);
+        pageLiveBytes[pageIndex] -= length;
         recordCount--;
         liveBytes -= length;
-        releaseIfUnused(page);
+        if (pageLiveBytes[pageIndex] == 0) {
+            releaseIfUnused(getPage(reference));
+        }
         return length;
     }
 
@@ -139,7 +144,7 @@ public final class MessageStore {
         int sparseCount = 0;
         for (Page page : pages) {
             if (page != null && page != appendPage && page != compactionPage) {
-                page.sparse = ++page.age > 1 && page.liveBytes < page.usedBytes / 3;
+                page.sparse = ++page.age > 1 && pageLiveBytes[page.index] < page.usedBytes / 3;
                 sparseCount += page.sparse ? 1 : 0;
             }
         }
@@ -172,6 +177,7 @@ public final class MessageStore {
         }
         pages.clear();
         freeIndexes.clear();
+        pageLiveBytes = new int[1];
         appendPage = null;
         compactionPage = null;
         liveBytes = 0;
@@ -195,7 +201,7 @@ public final class MessageStore {
                 | ((long) page.usedBytes << FIELD_BITS)
                 | (dedicated ? 0 : length);
         page.usedBytes += length;
-        page.liveBytes += length;
+        pageLiveBytes[page.index] += length;
         recordCount++;
         liveBytes += length;
         return reference;
@@ -219,6 +225,7 @@ public final class MessageStore {
         if (freeIndexes.isEmpty()) {
             freeIndexes.add(pages.size());
             pages.add(null);
+            pageLiveBytes = IntArrays.grow(pageLiveBytes, pages.size());
         }
         Page page = new Page(freeIndexes.popInt(), allocator.allocatePage(byteCount));
         pages.set(page.index, page);
@@ -227,7 +234,7 @@ public final class MessageStore {
     }
 
     private void releaseIfUnused(Page page) {
-        if (page.liveBytes == 0 && !page.pinned && page != appendPage && page != compactionPage) {
+        if (pageLiveBytes[page.index] == 0 && !page.pinned && page != appendPage && page != compactionPage) {
             pages.set(page.index, null);
             freeIndexes.add(page.index);
             chargeRecords();
@@ -236,7 +243,11 @@ public final class MessageStore {
     }
 
     private Page getPage(long reference) {
-        return Objects.requireNonNull(pages.get((int) ((reference & ~NOT_MESSAGE) >>> (2 * FIELD_BITS))));
+        return Objects.requireNonNull(pages.get(getPageIndex(reference)));
+    }
+
+    private static int getPageIndex(long reference) {
+        return (int) ((reference & ~NOT_MESSAGE) >>> (2 * FIELD_BITS));
     }
 
     private static int getPosition(long reference) {

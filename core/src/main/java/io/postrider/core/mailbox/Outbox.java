@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * all later ones, so a handler can create a mailbox, send to it and delete it.
  */
 public final class Outbox {
-    public final NavigableMap<String, Route> routes = new TreeMap<>();
+    static final int PREFETCH_DEPTH = 4;
+
+    final NavigableMap<String, Route> routes = new TreeMap<>();
 
     /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
     public long controlTargetId;
@@ -25,11 +27,12 @@ public final class Outbox {
     private String probedDestination = "";
 
     private final ArrayDeque<OutboxEntry> controls = new ArrayDeque<>(0);
+    private final Mailbox mailbox;
     private long routeCount;
     private long sendCount;
     private long completedSendCount;
     private long completedControlCount;
-    private long byteCount;
+    private @Nullable Route lastUsedRoute;
 
     /** The stored form, without routes and entries. */
     public record Counters(
@@ -39,7 +42,9 @@ public final class Outbox {
             long completedControlCount,
             long controlTargetId) {}
 
-    Outbox(Counters counters) {
+    Outbox(Mailbox mailbox, Counters counters) {
+        this.mailbox = mailbox;
+        mailbox.outboxBytes = 0;
         routeCount = counters.routeCount();
         sendCount = counters.sendCount();
         completedSendCount = counters.completedSendCount();
@@ -55,8 +60,33 @@ public final class Outbox {
         return controls;
     }
 
-    public long getByteCount() {
-        return byteCount;
+    /** Reads the objects at {@code depth} on the way to the last used route's entries. The result has no meaning. */
+    long prefetchState(int depth) {
+        Route route = lastUsedRoute;
+        if (depth == 0 || route == null) {
+            return controlTargetId;
+        }
+        return switch (depth) {
+            case 1 -> route.id + (route.sender == null ? 0 : 1) + controls.size();
+            case 2 -> route.entries.size() + route.destination.hashCode();
+            default ->
+                route.destination.length()
+                        + (route.entries.isEmpty()
+                                ? 0
+                                : route.entries.getFirst().sendIndex());
+        };
+    }
+
+    public @Nullable Route findRoute(String destination) {
+        if (lastUsedRoute == null || !lastUsedRoute.destination.equals(destination)) {
+            lastUsedRoute = routes.get(destination);
+        }
+        return lastUsedRoute;
+    }
+
+    public void removeRoute(Route route) {
+        routes.remove(route.destination);
+        lastUsedRoute = null;
     }
 
     public int getEntryCount() {
@@ -75,13 +105,16 @@ public final class Outbox {
 
     @Nullable
     Route restore(OutboxEntry entry) {
-        byteCount += entry.getByteCount();
+        mailbox.outboxBytes += entry.getByteCount();
         if (!(entry.effect() instanceof Effect.Send send)) {
             controls.add(entry);
             return null;
         }
-        Route route = routes.computeIfAbsent(
-                send.mailbox(), name -> new Route(new Route.Image(name, ++routeCount, 0, 0, 0, 0)));
+        Route route = findRoute(send.mailbox());
+        if (route == null) {
+            route = new Route(new Route.Image(send.mailbox(), ++routeCount, 0, 0, 0, 0));
+            routes.put(route.destination, route);
+        }
         route.entries.add(entry);
         return route;
     }
@@ -103,7 +136,7 @@ public final class Outbox {
         OutboxEntry entry = route.entries.removeFirst();
         route.deliveredSequence++;
         completedSendCount++;
-        byteCount -= entry.getByteCount();
+        mailbox.outboxBytes -= entry.getByteCount();
         return entry;
     }
 
@@ -130,7 +163,7 @@ public final class Outbox {
         OutboxEntry entry = controls.removeFirst();
         completedControlCount++;
         controlTargetId = 0;
-        byteCount -= entry.getByteCount();
+        mailbox.outboxBytes -= entry.getByteCount();
         return entry;
     }
 
@@ -143,7 +176,7 @@ public final class Outbox {
     }
 
     public boolean hasEffectCausedBefore(long offset) {
-        if (byteCount == 0) {
+        if (mailbox.outboxBytes == 0) {
             return false;
         }
         Predicate<OutboxEntry> isEarlier = entry -> entry.causeOffset() < offset;

@@ -1,13 +1,14 @@
 package io.postrider.core.mailbox;
 
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the objects that a batch will use into the processor's cache.
  *
- * <p>Almost every mailbox of a batch misses the cache several times in a chain. These short loops let the processor
- * overlap the misses of many mailboxes, which it cannot do across the long code that handles one. See
- * journal/apply-path.md.
+ * <p>Almost every mailbox of a batch misses the cache several times in a chain. Each pass here follows one more
+ * reference than the previous one, so its misses are independent and overlap. See journal/apply-path.md.
  */
 public final class Prefetcher {
     /** The number of mailboxes to load at once. Their objects fit in the second-level cache. */
@@ -18,53 +19,105 @@ public final class Prefetcher {
 
     public void prefetchForAppend(@Nullable Mailbox[] mailboxes, int count) {
         long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            if (mailbox != null) {
-                Channel channel = mailbox.lastUsedChannel;
-                sum += mailbox.id + mailbox.inbox.getByteCount() + (channel == null ? 0 : channel.lastSequence);
-            }
-        }
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            if (mailbox != null) {
-                Channel channel = mailbox.lastUsedChannel;
-                sum += mailbox.inbox.prefetch(mailbox.inbox.getNextOffset())
-                        + (channel == null ? 0 : channel.sender.encodedName().length);
-            }
-        }
-        checksum = sum;
-    }
-
-    public void prefetchGroups(@Nullable Mailbox[] mailboxes, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            sum += mailbox == null ? 0 : mailbox.id + mailbox.groups.length + mailbox.inbox.getByteCount();
-        }
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            if (mailbox != null) {
-                sum += mailbox.inbox.prefetch(mailbox.inbox.getNextOffset() - 1) + mailbox.getOutboxBytes();
-                for (Group group : mailbox.groups) {
-                    sum += group.laneIndex + group.stepEndOffset + group.version + (group.error == null ? 0 : 1);
-                }
-            }
-        }
-        checksum = sum;
-    }
-
-    public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
-        prefetchGroups(mailboxes, count);
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            if (mailbox != null) {
-                for (Group group : mailbox.groups) {
-                    sum += group.briefcase == null ? 0 : group.briefcase.prefetch();
-                }
+        for (int depth = 0; depth < 2; depth++) {
+            for (int index = 0; index < count; index++) {
+                Mailbox mailbox = mailboxes[index];
+                sum += mailbox == null ? 0 : readForAppend(mailbox, depth);
             }
         }
         checksum += sum;
+    }
+
+    public void prefetchGroups(@Nullable Mailbox[] mailboxes, int fromIndex, int toIndex) {
+        long sum = 0;
+        for (int depth = 0; depth < 3; depth++) {
+            for (int index = fromIndex; index < toIndex; index++) {
+                Mailbox mailbox = mailboxes[index];
+                sum += mailbox == null ? 0 : readGroups(mailbox, depth);
+            }
+        }
+        checksum += sum;
+    }
+
+    /** Loads the groups, their briefcases and the references of the oldest events. */
+    public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
+        prefetchGroups(mailboxes, 0, count);
+        long sum = 0;
+        for (int depth = 0; depth < 2; depth++) {
+            for (int index = 0; index < count; index++) {
+                Mailbox mailbox = mailboxes[index];
+                sum += mailbox == null ? 0 : readBriefcases(mailbox, depth);
+            }
+        }
+        checksum += sum;
+    }
+
+    /** Loads the outboxes of mailboxes that are already in the cache. */
+    public void prefetchOutboxes(@Nullable Mailbox[] mailboxes, int count) {
+        long sum = 0;
+        for (int depth = 0; depth < Outbox.PREFETCH_DEPTH; depth++) {
+            for (int index = 0; index < count; index++) {
+                Mailbox mailbox = mailboxes[index];
+                sum += mailbox == null || mailbox.outbox == null ? 0 : mailbox.outbox.prefetchState(depth);
+            }
+        }
+        checksum += sum;
+    }
+
+    /** Loads the first {@link #BATCH_SIZE} groups with their next events. */
+    public void prefetchForTasks(Iterable<Group> groups) {
+        long sum = 0;
+        for (int depth = 0; depth < 4; depth++) {
+            Iterator<Group> iterator = groups.iterator();
+            for (int count = 0; count < BATCH_SIZE && iterator.hasNext(); count++) {
+                sum += readForTask(iterator.next(), depth);
+            }
+        }
+        checksum += sum;
+    }
+
+    /** Loads the fields of {@link #BATCH_SIZE} groups. */
+    public void prefetchGroupFields(List<Group> groups, int fromIndex) {
+        long sum = 0;
+        for (int index = fromIndex; index < Math.min(groups.size(), fromIndex + BATCH_SIZE); index++) {
+            sum += groups.get(index).prefetchFields();
+        }
+        checksum += sum;
+    }
+
+    private static long readForAppend(Mailbox mailbox, int depth) {
+        return depth == 0 ? mailbox.prefetchFields() : mailbox.inbox.getReference(mailbox.inbox.getNextOffset());
+    }
+
+    private static long readGroups(Mailbox mailbox, int depth) {
+        if (depth < 2) {
+            return depth == 0 ? mailbox.prefetchFields() : mailbox.groups.length;
+        }
+        long sum = 0;
+        for (Group group : mailbox.groups) {
+            sum += group.prefetchFields();
+        }
+        return sum;
+    }
+
+    private static long readBriefcases(Mailbox mailbox, int depth) {
+        long sum = depth == 0
+                ? mailbox.inbox.prefetchOldestReferences() + mailbox.epoch + mailbox.subscriptions.size()
+                : 0;
+        for (Group group : mailbox.groups) {
+            if (group.briefcase != null) {
+                sum += depth == 0 ? group.briefcase.getByteCount() : group.briefcase.prefetch();
+            }
+        }
+        return sum;
+    }
+
+    private static long readForTask(Group group, int depth) {
+        return switch (depth) {
+            case 0 -> group.prefetchFields();
+            case 1 -> group.mailbox.prefetchFields();
+            case 2 -> group.mailbox.inbox.getReference(group.executedOffset);
+            default -> group.mailbox.inbox.prefetchRecord(group.executedOffset);
+        };
     }
 }

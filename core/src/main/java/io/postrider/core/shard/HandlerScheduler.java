@@ -30,11 +30,13 @@ final class HandlerScheduler {
     private final Leadership leadership;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
-    private final List<Mailbox> changedMailboxes = new ArrayList<>();
+
     private final ArrayDeque<AgeCohort> ageCohorts = new ArrayDeque<>();
     private final Prefetcher prefetcher = new Prefetcher();
     private final DeferredTask dispatch;
     private final DeferredTask ageCheck;
+    /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
+    private List<Mailbox> changedMailboxes = new ArrayList<>();
 
     /** Groups whose uncommitted runs reach the age limit at about the same time. */
     private record AgeCohort(long deadlineMs, List<Group> groups) {}
@@ -95,8 +97,12 @@ final class HandlerScheduler {
 
     private void dispatchWork() {
         Mailbox[] mailboxes = changedMailboxes.toArray(new Mailbox[0]);
-        prefetcher.prefetchGroups(mailboxes, mailboxes.length);
-        for (Mailbox mailbox : mailboxes) {
+        changedMailboxes = new ArrayList<>(mailboxes.length);
+        for (int index = 0; index < mailboxes.length; index++) {
+            if (index % Prefetcher.BATCH_SIZE == 0) {
+                prefetcher.prefetchGroups(mailboxes, index, Math.min(mailboxes.length, index + Prefetcher.BATCH_SIZE));
+            }
+            Mailbox mailbox = mailboxes[index];
             mailbox.scheduled = false;
             for (Group group : mailbox.groups) {
                 if (group.hasWork()) {
@@ -104,7 +110,7 @@ final class HandlerScheduler {
                 }
             }
         }
-        changedMailboxes.clear();
+
         for (Lane lane : lanes) {
             lane.submitBatch();
         }
@@ -131,6 +137,9 @@ final class HandlerScheduler {
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         int resultIndex = 0;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
+            if (taskIndex % Prefetcher.BATCH_SIZE == 0) {
+                prefetcher.prefetchGroupFields(lane.taskGroups, taskIndex);
+            }
             boolean hasResult = resultIndex < batch.results.size()
                     && batch.results.get(resultIndex).taskIndex() == taskIndex;
             TaskResult result = hasResult ? batch.results.get(resultIndex++) : null;
@@ -169,7 +178,7 @@ final class HandlerScheduler {
             }
             case TaskResult.Failed failed -> handleFailure(lane, group, task, failed);
         }
-        if (group.hasWork()) {
+        if (group.hasObservedWork()) {
             selectLane(group)
                     .enqueue(
                             group,

@@ -5,9 +5,11 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,13 +37,15 @@ final class Lane {
 
     final int index;
     final WorkBatch batch = new WorkBatch();
-    final List<Group> taskGroups = new ArrayList<>();
+    List<Group> taskGroups = new ArrayList<>();
 
     private final Leadership leadership;
     private final Function<Group, Lane> laneSelector;
     private final Consumer<Lane> completionListener;
     private final TaskPlanner planner;
-    private final List<ArrayDeque<Group>> queues = List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final List<ArrayDeque<Group>> queues =
+            Arrays.asList(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
     private final IntArrayList freeSlots = new IntArrayList();
     private final IntArrayList pendingUnloads = new IntArrayList();
     private @Nullable HandlerWorker worker;
@@ -146,6 +150,9 @@ final class Lane {
                 && runCount < MAX_RUNS_PER_PRIORITY
                 && batch.records.getSize() < maxBytes
                 && batch.getTaskCount() < maxTaskCount) {
+            if ((initialSize - queue.size()) % Prefetcher.BATCH_SIZE == 0) {
+                prefetcher.prefetchForTasks(queue);
+            }
             Group group = queue.removeFirst();
             if (group.queuedLaneIndex != index) {
                 continue;
@@ -184,7 +191,9 @@ final class Lane {
         completionListener.accept(this);
         running = false;
         batch.clear();
-        taskGroups.clear();
+        // New collections are cheaper to fill; see WorkBatch.clear.
+        taskGroups = new ArrayList<>(taskGroups.size());
+        queues.replaceAll(queue -> queue.size() <= taskLimit ? new ArrayDeque<>(queue) : queue);
         if (index != LanePolicy.SHARED_LANE
                 && freeSlots.size() == slotCount
                 && queues.stream().allMatch(ArrayDeque::isEmpty)) {

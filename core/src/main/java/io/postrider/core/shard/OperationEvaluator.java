@@ -104,7 +104,7 @@ final class OperationEvaluator {
                 yield channel == null
                         ? new OperationResult.ChannelState(0, 0, 0)
                         : new OperationResult.ChannelState(
-                                channel.id, channel.sender.identity().generation(), channel.lastSequence);
+                                channel.id, channel.sender.identity().generation(), channel.getLastSequence());
             }
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());

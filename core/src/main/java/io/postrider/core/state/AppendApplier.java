@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.protocol.codec.LittleEndian;
@@ -18,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class AppendApplier {
     private static final DataResponse.Appended ALL_ACCEPTED = new DataResponse.Appended(List.of());
 
+    private static final int PREFETCH_BYTES = 64 << 10;
+
     private final ShardState state;
     private final Prefetcher prefetcher = new Prefetcher();
     private final int[] runPositions = new int[Prefetcher.BATCH_SIZE];
@@ -32,9 +33,14 @@ final class AppendApplier {
         byte[] array = runs.array();
         int end = runs.offset() + runs.length();
         List<RunRefusal> refusals = null;
+        int prefetchedPosition = 0;
         @Nullable Mailbox[] mailboxes = new Mailbox[Prefetcher.BATCH_SIZE];
         for (int position = runs.offset(), runIndex = 0; position < end; ) {
             int count = 0;
+            // Each run's position depends on the previous run's content, so without this every run would stall.
+            int prefetchEnd = Math.min(end, position + PREFETCH_BYTES);
+            prefetcher.checksum += Slice.prefetchBytes(array, Math.max(position, prefetchedPosition), prefetchEnd);
+            prefetchedPosition = prefetchEnd;
             for (; position < end && count < mailboxes.length; position = MessageRun.findEnd(array, position)) {
                 mailboxIds[count] = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
                 runPositions[count++] = position;
@@ -60,22 +66,22 @@ final class AppendApplier {
                     ? new RunRefusal(runIndex, Reason.NOT_ARRIVED, 0, null)
                     : new RunRefusal(runIndex, Reason.NOT_HERE, 0, state.findHint(mailboxId));
         }
-        Channel channel = mailbox.findChannel(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
-        if (channel == null) {
+        int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
+        if (!mailbox.selectChannel(channelId)) {
             return new RunRefusal(runIndex, Reason.UNKNOWN_CHANNEL, 0, null);
         }
-        long previousSequence = channel.lastSequence;
-        Reason reason = acceptMessages(mailbox, channel, array, position);
-        if (channel.lastSequence != previousSequence) {
-            mailbox.recordChannelChange(channel.id);
-            state.listener.onMessagesAccepted(mailbox, (int) (channel.lastSequence - previousSequence));
+        long previousSequence = mailbox.getSelectedSequence();
+        Reason reason = acceptMessages(mailbox, array, position);
+        if (mailbox.getSelectedSequence() != previousSequence) {
+            mailbox.recordChannelChange(channelId);
+            state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
-        return reason == null ? null : new RunRefusal(runIndex, reason, channel.lastSequence, null);
+        return reason == null ? null : new RunRefusal(runIndex, reason, mailbox.getSelectedSequence(), null);
     }
 
-    private @Nullable Reason acceptMessages(Mailbox mailbox, Channel channel, byte[] array, int runPosition) {
+    private @Nullable Reason acceptMessages(Mailbox mailbox, byte[] array, int runPosition) {
         long sequence = LittleEndian.getLong(array, runPosition + MessageRun.FIRST_SEQUENCE);
-        if (sequence > channel.lastSequence + 1) {
+        if (sequence > mailbox.getSelectedSequence() + 1) {
             return Reason.SEQUENCE_GAP;
         }
         int position = runPosition + MessageRun.HEADER_BYTES;
@@ -84,15 +90,14 @@ final class AppendApplier {
                 remaining--, sequence++) {
             int length = LittleEndian.getInt(array, position);
             position += Integer.BYTES;
-            if (sequence > channel.lastSequence) {
+            if (sequence > mailbox.getSelectedSequence()) {
                 if (mailbox.deleting) {
                     return Reason.DELETING;
                 }
-                if (isBacklogFull(mailbox, channel)) {
+                if (isBacklogFull(mailbox)) {
                     return Reason.BACKLOG_FULL;
                 }
-                mailbox.inbox.addMessage(state.timeMs, sequence, channel.sender.encodedName(), array, position, length);
-                channel.lastSequence = sequence;
+                mailbox.acceptMessage(state.timeMs, sequence, array, position, length);
             }
             position += length;
         }
@@ -100,10 +105,10 @@ final class AppendApplier {
     }
 
     /** Outboxes may use twice the limit, so that outside senders stop first and a cycle of mailboxes can drain. */
-    private boolean isBacklogFull(Mailbox mailbox, Channel channel) {
+    private boolean isBacklogFull(Mailbox mailbox) {
         long byteCount = mailbox.inbox.getByteCount();
         long limit = state.limits.maxBacklogBytes();
         return byteCount >= limit
-                && (channel.sender.identity().kind() != SenderIdentity.Kind.OUTBOX || byteCount / 2 >= limit);
+                && (mailbox.getSelectedSender().kind() != SenderIdentity.Kind.OUTBOX || byteCount / 2 >= limit);
     }
 }

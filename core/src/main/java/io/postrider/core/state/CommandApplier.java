@@ -42,10 +42,11 @@ public final class CommandApplier {
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
+            if (index >= prefetchedIndex
+                    && (command instanceof Command.Commit || command instanceof Command.OutboxCommand)) {
+                prefetchedIndex = commits.prefetch(entry.commands(), index);
+            }
             if (command instanceof Command.RunCommand run) {
-                if (index >= prefetchedIndex) {
-                    prefetchedIndex = commits.prefetch(entry.commands(), index);
-                }
                 // Versions restart from the committed one in each term, so runs of two terms must not mix.
                 if (entry.term() == logTerm) {
                     commits.apply(run);

@@ -9,6 +9,7 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ final class CommitApplier {
     private final ShardState state;
     private final GroupLifecycle groups;
     private final Prefetcher prefetcher = new Prefetcher();
+    private final LongArrayList commitIds = new LongArrayList();
+    private final LongArrayList outboxIds = new LongArrayList();
 
     CommitApplier(ShardState state, GroupLifecycle groups) {
         this.state = state;
@@ -31,14 +34,24 @@ final class CommitApplier {
     int prefetch(List<Command> commands, int fromIndex) {
         int count = Math.min(Prefetcher.BATCH_SIZE, commands.size() - fromIndex);
         @Nullable Mailbox[] mailboxes = new Mailbox[count];
-        long[] mailboxIds = new long[count];
+        commitIds.clear();
+        outboxIds.clear();
         for (int index = 0; index < count; index++) {
-            if (commands.get(fromIndex + index) instanceof Command.Commit commit) {
-                mailboxIds[index] = commit.run().mailboxId();
+            Command command = commands.get(fromIndex + index);
+            if (command instanceof Command.Commit commit) {
+                commitIds.add(commit.run().mailboxId());
+                if (!commit.effects().isEmpty()) {
+                    outboxIds.add(commit.run().mailboxId());
+                }
+            } else if (command instanceof Command.OutboxCommand outbox) {
+                outboxIds.add(outbox.mailboxId());
             }
         }
-        state.findMailboxes(mailboxIds, count, mailboxes);
-        prefetcher.prefetchBriefcases(mailboxes, count);
+        state.findMailboxes(commitIds.elements(), commitIds.size(), mailboxes);
+        prefetcher.prefetchBriefcases(mailboxes, commitIds.size());
+        state.findMailboxes(outboxIds.elements(), outboxIds.size(), mailboxes);
+        prefetcher.prefetchGroups(mailboxes, 0, outboxIds.size());
+        prefetcher.prefetchOutboxes(mailboxes, outboxIds.size());
         return fromIndex + count;
     }
 

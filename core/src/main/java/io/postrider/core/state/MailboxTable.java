@@ -1,6 +1,7 @@
 package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Prefetcher;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -11,21 +12,26 @@ final class MailboxTable extends Long2ObjectOpenHashMap<Mailbox> {
     /** Keeps the compiler from removing the prefetching loads. */
     long checksum;
 
-    MailboxTable() {
-        super(DEFAULT_INITIAL_SIZE, FAST_LOAD_FACTOR);
-    }
+    private final int[] slots = new int[Prefetcher.BATCH_SIZE];
 
     void getAll(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
-        // A search has unpredictable branches, which serialize its cache misses. These loads of its first slot overlap.
-        Object[] slots = value;
+        // A search has unpredictable branches, which serialize cache misses. The loops before and after it overlap
+        // theirs.
+        Object[] values = value;
         long sum = 0;
         for (int index = 0; index < count; index++) {
             int slot = (int) HashCommon.mix(mailboxIds[index]) & mask;
-            sum += key[slot] + (slots[slot] instanceof Mailbox mailbox ? mailbox.epoch : 0);
+            slots[index] = slot;
+            sum += key[slot] + (values[slot] == null ? 0 : 1);
         }
         checksum = sum;
         for (int index = 0; index < count; index++) {
-            results[index] = get(mailboxIds[index]);
+            while (key[slots[index]] != mailboxIds[index] && key[slots[index]] != 0) {
+                slots[index] = (slots[index] + 1) & mask;
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            results[index] = (Mailbox) values[slots[index]];
         }
     }
 }

@@ -106,18 +106,18 @@ final class OperationApplier {
         }
         if (channel == null || channel.sender.identity().generation() < sender.generation()) {
             // A new channel id fences the earlier generation, whose numbering continues.
-            long lastSequence = channel == null ? 0 : channel.lastSequence;
+            long lastSequence = channel == null ? 0 : channel.getLastSequence();
             if (channel != null) {
                 mailbox.removeChannel(channel.id);
             }
             channel = new Channel(++mailbox.lastChannelId, state.interner.internSender(sender), lastSequence);
             mailbox.putChannel(channel);
         }
-        return new OperationResult.ChannelState(channel.id, sender.generation(), channel.lastSequence);
+        return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
     }
 
     private static OperationResult closeChannel(Mailbox mailbox, int channelId) {
-        Channel channel = mailbox.findChannel(channelId);
+        Channel channel = mailbox.channels.findById(channelId);
         if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) {
             return OperationResult.COMPLETED;
         }

@@ -67,7 +67,7 @@ final class OutboxApplier {
     }
 
     private static void updateRoute(Outbox outbox, String destination, long routeId, Consumer<Route> update) {
-        Route route = outbox.routes.get(destination);
+        Route route = outbox.findRoute(destination);
         if (route != null && route.id == routeId) {
             update.accept(route);
         }
@@ -78,7 +78,7 @@ final class OutboxApplier {
         if (failure != null) {
             addDeadLetter(mailbox, entry, failure);
         } else if (entry.effect() instanceof Effect.DeleteMailbox delete) {
-            Route route = outbox.routes.get(delete.mailbox());
+            Route route = outbox.findRoute(delete.mailbox());
             if (route != null && route.entries.isEmpty()) {
                 state.removeRoute(mailbox, route);
             }

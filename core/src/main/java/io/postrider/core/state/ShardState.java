@@ -140,7 +140,7 @@ public final class ShardState {
 
     /** Removes a route that has no entries. */
     void removeRoute(Mailbox mailbox, Route route) {
-        mailbox.getOrCreateOutbox().routes.remove(route.destination);
+        mailbox.getOrCreateOutbox().removeRoute(route);
         listener.onRouteReset(mailbox, route);
         closeChannel(route);
     }

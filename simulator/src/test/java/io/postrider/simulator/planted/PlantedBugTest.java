@@ -54,12 +54,13 @@ class PlantedBugTest {
 
     @Test
     void missingDuplicateCheckViolatesP2() throws Exception {
-        Patch patch = new Patch("core.state.AppendApplier", "if (sequence > channel.lastSequence) {", "if (true) {");
+        Patch patch =
+                new Patch("core.state.AppendApplier", "if (sequence > mailbox.getSelectedSequence()) {", "if (true) {");
         // A repeat of a channel's last message leaves its sequence unchanged, and would not reach the listener.
         Patch notification = new Patch(
                 "core.state.AppendApplier",
-                "channel.lastSequence != previousSequence",
-                "reason == null || channel.lastSequence != previousSequence");
+                "mailbox.getSelectedSequence() != previousSequence",
+                "reason == null || mailbox.getSelectedSequence() != previousSequence");
         assertThat(findViolation("random seeds", "P2", List.of(patch, notification)))
                 .startsWith("P2")
                 .contains("accepted again");

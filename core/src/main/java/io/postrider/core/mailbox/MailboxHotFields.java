@@ -1,0 +1,108 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.SenderIdentity;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a mailbox that each message uses: its inbox, its most recently used channel and the scheduler's flags.
+ *
+ * <p>The JVM lays out a superclass's fields together and first, so these take two or three cache lines instead of the
+ * six of separate objects. See journal/apply-path.md.
+ */
+public abstract class MailboxHotFields extends Inbox {
+    static final Group[] NO_GROUPS = new Group[0];
+
+    public final long id;
+    public final Inbox inbox = this;
+    public final ChannelTable channels = new ChannelTable();
+
+    public Group[] groups = NO_GROUPS;
+    public boolean deleting;
+    public @Nullable Diagnostics diagnostics;
+
+    /** Whether the leader's scheduler knows of new events. Not replicated. */
+    public boolean scheduled;
+    /** Whether an operation on the leader waits for a change. Not replicated. */
+    public boolean watched;
+    /** Set on the leader while a move copies this mailbox. Not replicated. */
+    public @Nullable ChangeTracker changeTracker;
+
+    /** The size of the outbox's entries. */
+    long outboxBytes;
+
+    private @Nullable Channel selectedChannel;
+    private int selectedChannelId;
+    private long selectedSequence;
+    private byte[] selectedSenderName = Slice.EMPTY.array();
+
+    MailboxHotFields(long id, MessageStore store) {
+        super(store);
+        this.id = id;
+    }
+
+    /** Selects the channel of the following {@link #acceptMessage} calls, or returns false if it does not exist. */
+    public final boolean selectChannel(int channelId) {
+        if (selectedChannel != null && selectedChannelId == channelId) {
+            return true;
+        }
+        Channel channel = channels.findById(channelId);
+        setSelectedChannel(channel);
+        return channel != null;
+    }
+
+    /** Returns the last sequence number of the selected channel. */
+    public final long getSelectedSequence() {
+        return selectedSequence;
+    }
+
+    public final SenderIdentity getSelectedSender() {
+        return Objects.requireNonNull(selectedChannel).sender.identity();
+    }
+
+    public final void acceptMessage(long timeMs, long sequence, byte[] body, int bodyOffset, int bodyLength) {
+        addMessage(timeMs, sequence, selectedSenderName, body, bodyOffset, bodyLength);
+        selectedSequence = sequence;
+    }
+
+    public final void putChannel(Channel channel) {
+        setSelectedChannel(channel);
+        channel.mailbox = this;
+        channels.put(channel);
+        recordChannelChange(channel.id);
+    }
+
+    public final void removeChannel(int channelId) {
+        setSelectedChannel(null);
+        channels.remove(channelId);
+        recordChannelChange(channelId);
+    }
+
+    public final void recordChannelChange(int channelId) {
+        if (changeTracker != null) {
+            changeTracker.recordChannelChange(channelId);
+        }
+    }
+
+    final long getLastSequence(Channel channel) {
+        return channel == selectedChannel ? selectedSequence : channel.unselectedSequence;
+    }
+
+    /** Reads a field of each cache line. The result has no meaning. */
+    final long prefetchFields() {
+        return getFirstOffset() + (groups == NO_GROUPS ? 0 : 1) + (watched ? 1 : 0);
+    }
+
+    private void setSelectedChannel(@Nullable Channel channel) {
+        if (selectedChannel != null) {
+            selectedChannel.unselectedSequence = selectedSequence;
+        }
+        selectedChannel = channel;
+        if (channel != null) {
+            selectedChannelId = channel.id;
+            selectedSequence = channel.unselectedSequence;
+            selectedSenderName = channel.sender.encodedName();
+        }
+    }
+}
