@@ -67,6 +67,9 @@ final class ChannelSchedule {
         for (int index : drawnIndexes) {
             prefetchedSequenceSum += channels[index].getSequence();
         }
+        for (int index : drawnIndexes) {
+            prefetchedSequenceSum += channels[index].prefetchSender();
+        }
         drawnCount = DRAW_BATCH_SIZE;
     }
 

@@ -24,6 +24,11 @@ public abstract class LoadChannel {
     /** Sends the message numbered {@link #getSequence}. Blocks while the system applies backpressure. */
     protected abstract void sendMessage(long intendedMicros, OutputRequest output, @Nullable AckCallback callback);
 
+    /** Reads the object through which this channel sends. The result has no meaning. */
+    protected int prefetchSender() {
+        return 0;
+    }
+
     public final int getId() {
         return id;
     }

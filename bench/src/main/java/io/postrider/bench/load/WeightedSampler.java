@@ -41,6 +41,8 @@ public final class WeightedSampler {
         long bits = random.nextLong();
         int index = (int) (((bits >>> 32) * table.length) >>> 32);
         long entry = table[index];
-        return (bits & LOW_BITS) < (entry & LOW_BITS) ? index : (int) (entry >>> 32);
+        // An unpredictable branch here would serialize the cache misses of consecutive draws.
+        int ownMask = (int) (((bits & LOW_BITS) - (entry & LOW_BITS)) >> 63);
+        return (index & ownMask) | ((int) (entry >>> 32) & ~ownMask);
     }
 }

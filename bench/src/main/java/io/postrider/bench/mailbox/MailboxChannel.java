@@ -51,6 +51,11 @@ public abstract class MailboxChannel extends LoadChannel implements Acknowledgem
     }
 
     @Override
+    protected final int prefetchSender() {
+        return Objects.isNull(handle.getMailbox()) ? 0 : 1;
+    }
+
+    @Override
     public final void onAcknowledged(long sequence) {
         if (ackSamples != null) {
             completeAckSamples(sequence, null);

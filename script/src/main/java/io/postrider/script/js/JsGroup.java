@@ -113,8 +113,8 @@ final class JsGroup extends LiveGroup {
     }
 
     @Override
-    protected int touchBriefcase() {
-        return ObjectPrefetcher.touchObject(briefcase);
+    protected int touchBriefcase(int depth) {
+        return depth > 0 ? ObjectPrefetcher.touchObject(briefcase, depth - 1) : briefcase == NOT_DECODED ? 0 : 1;
     }
 
     @Override

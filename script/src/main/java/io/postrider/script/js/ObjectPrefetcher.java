@@ -15,19 +15,24 @@ final class ObjectPrefetcher {
     private static final VarHandle FIRST_CHILD = findField(JSOrdinaryObject.DefaultLayout.class, "o1", Object.class);
     private static final VarHandle SECOND_CHILD = findField(JSOrdinaryObject.DefaultLayout.class, "o2", Object.class);
 
+    private static final VarHandle LAST_FIELD = findField(JSOrdinaryObject.DefaultLayout.class, "p2", long.class);
+
     private ObjectPrefetcher() {}
 
-    /** Returns an arbitrary number that depends on the memory of {@code value} and of its first two children. */
-    static int touchObject(Object value) {
-        return value instanceof JSOrdinaryObject.DefaultLayout object
-                ? touchStorage(object)
-                        + touchStorage((Object) FIRST_CHILD.get(object))
-                        + touchStorage((Object) SECOND_CHILD.get(object))
-                : 0;
+    /** Returns an arbitrary number that depends on {@code value} and its first two children, up to {@code depth} references away. */
+    static int touchObject(Object value, int depth) {
+        return touchStorage(value, depth)
+                + (depth > 0 && value instanceof JSOrdinaryObject.DefaultLayout object
+                        ? touchStorage((Object) FIRST_CHILD.get(object), depth - 1)
+                                + touchStorage((Object) SECOND_CHILD.get(object), depth - 1)
+                        : 0);
     }
 
-    private static int touchStorage(@Nullable Object value) {
+    private static int touchStorage(@Nullable Object value, int depth) {
         if (value instanceof JSOrdinaryObject.DefaultLayout object) {
+            if (depth == 0) {
+                return (int) (long) LAST_FIELD.get(object);
+            }
             int[] primitives = (int[]) PRIMITIVE_ARRAY.get((DynamicObject) object);
             Object[] objects = (Object[]) OBJECT_ARRAY.get((DynamicObject) object);
             return (primitives == null ? 0 : primitives.length) + (objects == null ? 0 : objects.length);

@@ -82,8 +82,8 @@ final class JavaGroup extends LiveGroup {
     }
 
     @Override
-    protected int touchBriefcase() {
-        return briefcase instanceof Object[] array ? array.length : 0;
+    protected int touchBriefcase(int depth) {
+        return briefcase != NOT_DECODED && depth > 0 && briefcase instanceof Object[] array ? array.length : 0;
     }
 
     @Override

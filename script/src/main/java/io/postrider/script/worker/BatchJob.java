@@ -17,6 +17,7 @@ final class BatchJob implements Job {
     private static final int TASK_TICKS = 2;
     private static final int BATCH_TICKS = 7;
     private static final int PREFETCH_TASK_COUNT = 128;
+    private static final int PREFETCH_DEPTH = 4;
 
     private final WorkBatch batch;
     private final NodeInfo location;
@@ -98,15 +99,17 @@ final class BatchJob implements Job {
         loadingSlot = -1;
     }
 
-    /** Most briefcases are not in the processor's cache. In a short loop their cache misses overlap. */
+    /** Most briefcases are not in the processor's cache. In one short loop per depth, their misses overlap. */
     private void prefetchGroups(Workspace workspace) {
         int checksum = 0;
         int endIndex = Math.min(batch.getTaskCount(), taskIndex + PREFETCH_TASK_COUNT);
-        for (int index = taskIndex; index < endIndex; index++) {
-            WorkBatch.Task task = batch.getTask(index);
-            LiveGroup group = workspace.getGroup(task.slot);
-            if (group != null) {
-                checksum += group.touchBriefcase() + (task.mustCommit ? group.touchCommitted() : 0);
+        for (int depth = 0; depth < PREFETCH_DEPTH; depth++) {
+            for (int index = taskIndex; index < endIndex; index++) {
+                WorkBatch.Task task = batch.getTask(index);
+                LiveGroup group = workspace.getGroup(task.slot);
+                if (group != null) {
+                    checksum += group.touchBriefcase(depth) + (task.mustCommit ? group.touchCommitted(depth) : 0);
+                }
             }
         }
         workspace.prefetchChecksum = checksum;

@@ -50,12 +50,12 @@ public abstract class LiveGroup {
     /** Returns a stack frame for the start of {@code handler}, for failures that have no frames. Thread-safe. */
     protected abstract String formatEntryFrame(Handler handler);
 
-    /** Reads the memory that the next run needs, and returns an arbitrary number that depends on it. */
-    protected abstract int touchBriefcase();
+    /** Reads what the next run needs up to {@code depth} references away, and returns an arbitrary number. */
+    protected abstract int touchBriefcase(int depth);
 
     /** Like {@link #touchBriefcase}, for the next commit. */
-    final int touchCommitted() {
-        return committed instanceof BriefcaseChange.Whole whole ? whole.value().length : 0;
+    final int touchCommitted(int depth) {
+        return depth > 0 && committed instanceof BriefcaseChange.Whole whole && depth > 1 ? whole.value().length : 0;
     }
 
     /** Drops the live briefcase, with any uncommitted changes. */
