@@ -28,7 +28,7 @@ public final class Compactor {
     private long storeThresholdBytes;
 
     /** Keeps the replicas of a shard, and shards with equal traffic, from taking their snapshots at the same time. */
-    private int jitterPercent = 100;
+    private int jitterPercent;
 
     private long damagedIndex = -1;
     private int writingTickCount;
@@ -41,6 +41,7 @@ public final class Compactor {
         this.context = context;
         this.stateMachine = stateMachine;
         log = context.log();
+        jitterPercent = drawJitterPercent();
     }
 
     /** Requests a new snapshot that replaces the current one and the entries up to {@code lastIndex}. */
@@ -110,6 +111,10 @@ public final class Compactor {
                 LOG_BYTES_FACTOR * snapshotBytes, minBytes, snapshotBytes + LOG_BYTES_FACTOR * minBytes * shardCount);
     }
 
+    private int drawJitterPercent() {
+        return context.getLoop().getRandom().nextInt(60, 101);
+    }
+
     private long getRetentionBytes() {
         return 2
                 * PINNED_BYTES_FACTOR
@@ -157,7 +162,7 @@ public final class Compactor {
     private void onWritten(@Nullable SnapshotInfo snapshot) {
         writer = null;
         hasFailed = snapshot == null;
-        jitterPercent = context.getLoop().getRandom().nextInt(60, 101);
+        jitterPercent = drawJitterPercent();
         retryTickCount = MIN_RETRY_TICKS + 4 * writingTickCount;
         if (snapshot != null) {
             log.setSnapshot(snapshot);
