@@ -38,6 +38,9 @@ public final class TransportLoop implements EventLoop, Network {
     /** After this much time in tasks, the loop writes and reads before it runs more. */
     private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** A saturated loop runs one background task in this many iterations. */
+    private static final int BACKGROUND_ITERATION_INTERVAL = 4;
+
     private final Transport transport;
     private final int index;
     private final Executor executor;
@@ -52,6 +55,7 @@ public final class TransportLoop implements EventLoop, Network {
 
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
 
     private record PeerKey(long nodeId, int loopSelector, String seedHost, int seedPort) {}
 
@@ -98,6 +102,11 @@ public final class TransportLoop implements EventLoop, Network {
         } catch (RejectedExecutionException _) {
             // The transport is closed.
         }
+    }
+
+    @Override
+    public void executeInBackground(Runnable task) {
+        backgroundTasks.add(task);
     }
 
     @Override
@@ -236,6 +245,8 @@ public final class TransportLoop implements EventLoop, Network {
     private final class Executor extends SingleThreadIoEventLoop {
         private final Runnable flushTask = TransportLoop.this::flushConnections;
         private long taskDeadlineNanos;
+        private int busyIterationCount;
+        private boolean hadWork;
 
         Executor(String threadName) {
             super(null, new DefaultThreadFactory(threadName, true), Sockets.createIoHandlerFactory());
@@ -244,9 +255,21 @@ public final class TransportLoop implements EventLoop, Network {
         @Override
         protected int runIo() {
             TransportLoop.this.runTask(flushTask);
+            if (!backgroundTasks.isEmpty() && (!hadWork || ++busyIterationCount >= BACKGROUND_ITERATION_INTERVAL)) {
+                busyIterationCount = 0;
+                TransportLoop.this.runTask(backgroundTasks.removeFirst());
+                TransportLoop.this.runTask(flushTask);
+            }
             int eventCount = super.runIo();
+            hadWork = eventCount > 0 || super.hasTasks();
             taskDeadlineNanos = System.nanoTime() + TASK_QUANTUM_NANOS;
             return eventCount;
+        }
+
+        /** Keeps the loop from blocking while it has background tasks. */
+        @Override
+        protected boolean hasTasks() {
+            return super.hasTasks() || !backgroundTasks.isEmpty();
         }
 
         @Override

@@ -24,5 +24,13 @@ public interface EventLoop {
     /** Runs {@code task} after the tasks already queued and the frames already read, which makes it a batching point. */
     void execute(Runnable task);
 
+    /**
+     * Runs a short {@code task} for which no request waits. It yields to frames and other tasks, but still runs on a saturated
+     * loop. Such tasks keep their order.
+     */
+    default void executeInBackground(Runnable task) {
+        execute(task);
+    }
+
     Cancellable schedule(long delay, TimeUnit unit, Runnable task);
 }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives a state machine: restores snapshots, applies committed entries, and reports leadership in order with them. */
 final class Applier {
+    private static final int MAX_BACKGROUND_LAG_FRAMES = 8;
+    private static final int BACKGROUND_BATCHES_PER_FRAME = 16;
+
     private final ReplicaContext context;
     private final ShardLog log;
     private final StateMachine stateMachine;
@@ -107,8 +110,21 @@ final class Applier {
     void scheduleBatch() {
         if (!isScheduled) {
             isScheduled = true;
-            context.getLoop().execute(this::fetchBatch);
+            if (isUrgent()) {
+                context.getLoop().execute(this::fetchBatch);
+            } else {
+                context.getLoop().executeInBackground(this::fetchBatch);
+            }
         }
+    }
+
+    /** No request waits for a follower's state, so it yields to the loop's leaders until its lag would slow a failover. */
+    private boolean isUrgent() {
+        return leadershipIndex != 0
+                || appliedIndex < log.getIndex().getBaseIndex()
+                || log.getIndex().countBytes(appliedIndex, log.getCommitIndex())
+                        > (long) MAX_BACKGROUND_LAG_FRAMES
+                                * context.getSettings().frameBytes();
     }
 
     void close() {
@@ -127,12 +143,16 @@ final class Applier {
             applyBatch(List.of());
             return;
         }
-        int maxBytes = 4 * context.getSettings().frameBytes();
+        int maxBytes = context.getSettings().frameBytes() / (isUrgent() ? 1 : BACKGROUND_BATCHES_PER_FRAME);
         List<LogRecord> entries = log.getCache().getEntries(appliedIndex + 1, log.getCommitIndex(), maxBytes);
         if (entries.isEmpty()) {
             log.getCache()
                     .loadEntries(
-                            appliedIndex + 1, log.getCommitIndex(), maxBytes, this::applyBatch, _ -> onDamage.run());
+                            appliedIndex + 1,
+                            log.getCommitIndex(),
+                            4 * context.getSettings().frameBytes(),
+                            this::applyBatch,
+                            _ -> onDamage.run());
         } else {
             applyBatch(entries);
         }

@@ -81,11 +81,11 @@ final class SnapshotWriter implements Cancellable {
                 .getBulkQueue()
                 .submitUpdate(
                         update,
-                        () -> {
+                        () -> context.getLoop().executeInBackground(() -> {
                             if (!isCancelled) {
                                 onSuccess.run();
                             }
-                        },
+                        }),
                         this::onDiskFull);
     }
 

@@ -10,12 +10,14 @@ import java.util.random.RandomGenerator;
 public final class SimulatedLoop implements EventLoop {
     private static final long START_WALL_CLOCK_MS = 1_800_000_000_000L;
     private static final int MAX_TASK_DELAY_NANOS = 40_000;
+    private static final int MAX_BACKGROUND_DELAY_MICROS = 500;
 
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final int batchIntervalMs;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
 
     public SimulatedLoop(SimulatedProcess process) {
         this.process = process;
@@ -50,6 +52,15 @@ public final class SimulatedLoop implements EventLoop {
     public void execute(Runnable task) {
         tasks.add(task);
         schedule(0, TimeUnit.NANOSECONDS, () -> tasks.remove().run());
+    }
+
+    @Override
+    public void executeInBackground(Runnable task) {
+        backgroundTasks.add(task);
+        schedule(
+                random.nextInt(MAX_BACKGROUND_DELAY_MICROS),
+                TimeUnit.MICROSECONDS,
+                () -> backgroundTasks.remove().run());
     }
 
     @Override
