@@ -33,19 +33,6 @@ public record MachineShare(double coreCount, long memoryBytes) {
     private static final List<String> SHARED_CORE_OPTIONS = List.of(
             "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
 
-    /**
-     * This code runs once per frame, and heartbeats run it on an idle node too. The C2 compiler would spend more time on it
-     * than it saves, so it stays with C1. See journal/idle-cpu.md.
-     */
-    private static final List<String> C1_ONLY_PACKAGES = List.of(
-            "io.netty.channel",
-            "io.netty.util.concurrent",
-            "io.postrider.transport",
-            "io.postrider.replication.host",
-            "io.postrider.replication.raft",
-            "io.postrider.replication.wire",
-            "io.postrider.server.node");
-
     /** Divides {@code coreCount} cores and this machine's memory, or its container's, among {@code nodeCount} nodes. */
     public static MachineShare divideMachine(int coreCount, int nodeCount) {
         long memoryBytes =
@@ -99,9 +86,6 @@ public record MachineShare(double coreCount, long memoryBytes) {
         if (coreCount < 1) {
             options.addAll(SHARED_CORE_OPTIONS);
         }
-        // The command "exclude" would apply to C1 too. A method that exceeds the node limit of C2 falls back to C1.
-        options.add("-XX:CompileCommand=quiet");
-        C1_ONLY_PACKAGES.forEach(name -> options.add("-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,1"));
         options.addAll(overrides);
         return options;
     }
