@@ -10,12 +10,14 @@ export function defineTracer(name, version) {
       const nonce = Math.floor(Math.random() * 1e9);
       ctx.briefcase.runCount++;
       ctx.briefcase.chain = (ctx.briefcase.chain * 48271 + nonce) % 2147483647;
-      const origin = { mailbox: ctx.mailbox, group: ctx.params.group, version: this.version };
-      ctx.send(ctx.params.relay, { ...origin, ...ctx.briefcase, nonce, kind, ...details });
+      const origin = { mailbox: ctx.mailbox, group: ctx.params.group, version: this.version, node: ctx.location.node };
+      ctx.send(ctx.params.relay, { ...origin, ...ctx.briefcase, nowMs: ctx.nowMs, nonce, kind, ...details });
     },
     onAttach(ctx) {
       this.traceRun(ctx, 'attach');
-      if (ctx.params.sites) ctx.setTimer('tick-1', 500);
+      if (!ctx.params.sites) return;
+      ctx.setTimer('tick-1', 500);
+      ctx.setTimer('periodic', 400, { repeat: true });
     },
     onMessage({ body, sender, sequence, offset }, ctx) {
       this.traceRun(ctx, 'message', { body, sender, sequence, offset });
@@ -30,7 +32,8 @@ export function defineTracer(name, version) {
     },
     onTimer(timer, ctx) {
       this.traceRun(ctx, 'timer', { timer });
-      if (timer === 'watchdog') return;
+      if (!timer.startsWith('tick-')) return;
+      ctx.log(timer, ctx.briefcase.chain);
       ctx.setTimer(`tick-${Number(timer.slice(5)) + 1}`, 500);
       const { sites } = ctx.params;
       const isMoving = Math.random() < 0.05 && ctx.nowMs < ctx.params.endMs;
@@ -71,5 +74,44 @@ export const tally = defineGroup('tally', {
     state.digest = (state.digest * 48271 + body.instance * 1000003 + body.index * 7 + sequence) % 2147483647;
     if (briefcase.count++ % params.noncePeriod === 0) briefcase.nonces.push(Math.floor(Math.random() * 1e9));
     if (params.bucketCount) briefcase[`bucket-${Math.floor(sequence / 50) % params.bucketCount}`].count++;
+  },
+});
+
+/** Returns a group that lists its events in its briefcase, and at detach sends them to `params.collector`. */
+export function defineRecorder(name) {
+  return defineGroup(name, {
+    createBriefcase: () => ({ events: [] }),
+    onAttach(ctx) {
+      if (ctx.params.periodMs) ctx.setTimer('periodic', ctx.params.periodMs, { repeat: true });
+      if (ctx.params.delayMs) ctx.setTimer('delayed', ctx.params.delayMs);
+    },
+    onMessage({ body }, { briefcase, params }) {
+      briefcase.events.push(body);
+      if (body === params.failsOn) throw new Error('permanent failure');
+    },
+    onTimer(timer, { briefcase }) {
+      briefcase.events.push(timer);
+    },
+    onDetach(ctx) {
+      if (ctx.params.collector) ctx.send(ctx.params.collector, ctx.briefcase.events);
+    },
+  });
+}
+
+/** Each body is an array of effects, each given as the name of a `ctx` method and its arguments. */
+export const executor = defineGroup('executor', {
+  onMessage({ body }, ctx) {
+    for (const [method, ...parameters] of body) ctx[method](...parameters);
+  },
+});
+
+/** Compares each body's text with repetitions of `params.block`, and forwards the body to `params.destinations`. */
+export const payloadReader = defineGroup('payloadReader', {
+  createBriefcase: () => ({ events: [] }),
+  onMessage({ body }, ctx) {
+    const { index, text, paddingBytes } = body;
+    ctx.briefcase.events.push([index, text.length, text === ''.padEnd(text.length, ctx.params.block)]);
+    if (paddingBytes) ctx.briefcase.padding = '.'.repeat(paddingBytes);
+    for (const destination of ctx.params.destinations) ctx.send(destination, body);
   },
 });

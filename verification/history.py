@@ -2,7 +2,7 @@
 
 import json
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import accumulate
 
 
@@ -21,6 +21,7 @@ class Watermark:
 class History:
     def __init__(self, settings, records):
         self.settings = settings
+        self.coverage = Counter()  # How often the preconditions of conditional checks held.
         self.failures = [record for record in records if "error" in record]
         self.calls = group_by((record for record in records if "error" not in record), "operation")
         self.sent = self.index_sequences("send")
@@ -53,6 +54,10 @@ class History:
             sender: (acknowledged[sender].get_value_before(call["startMs"]), sent.get_value_before(call["endMs"] + 1))
             for sender, sent in self.sent[mailbox].items()
         }
+
+
+def compute_overlap_ms(call, records):
+    return sum(max(0, min(call["endMs"], other["endMs"]) - max(call["startMs"], other["startMs"])) for other in records)
 
 
 def group_by(records, *members):

@@ -1,40 +1,57 @@
 // Usage: postrider run roles.js ROLE SETTINGS_JSON. Runs one client of the workload and prints its history.
-import { defineTracer, relay, tally } from './groups.js';
+import {
+  ATTACH_OPTIONS,
+  CALL_OPTIONS,
+  isRunning,
+  pickRandom,
+  printRecord,
+  recordCall,
+  retryCall,
+  settings,
+} from './calls.js';
+import { defineRecorder, defineTracer, relay, tally } from './groups.js';
 
-const settings = JSON.parse(args[1]);
 const { prefix, sources, hot, relays, sinks } = settings;
-const CALL_OPTIONS = { timeoutMs: 240_000 };
-const ATTACH_OPTIONS = { callTimeoutMs: CALL_OPTIONS.timeoutMs };
 const BUCKET_COUNT = 8000;
 
-const pickRandom = (items) => items[Math.floor(Math.random() * items.length)];
-const isRunning = () => Date.now() < settings.endMs;
-const printRecord = (record) => console.log(JSON.stringify({ ...record, endMs: Date.now() }));
-
-/** Records the call's interval and its result or error. Returns the record. */
-function recordCall(operation, fields, call) {
-  const record = { operation, ...fields, startMs: Date.now() };
-  try {
-    record.result = call() ?? null;
-  } catch ({ code, message, retryable, outcome }) {
-    record.error = { code, message, retryable, outcome };
-  }
-  printRecord(record);
-  return record;
+function defineJavaGroup(name, className, version) {
+  const source = readTextFile(`${settings.directory}/${className}.java`);
+  return { name, className, source: source.replace('VERSION = 1', `VERSION = ${version}`) };
 }
 
-/** Repeats a call that is safe to repeat until it succeeds or fails permanently. Returns its result. */
-function retryCall(operation, fields, call) {
-  for (;;) {
-    const { result, error } = recordCall(operation, fields, call);
-    if (!error) return result;
-    if (!error.retryable) throw new Error(`${operation} failed with ${error.code}: ${error.message}`);
-    sleep(200);
-  }
+function pickTracer(group, version) {
+  return Math.random() < 0.4 ? defineJavaGroup(group, 'Tracer', version) : defineTracer(group, version);
 }
 
 function configureTracer(group, params, options) {
-  return { group: defineTracer(group, 1), params: { group, relay: pickRandom(relays), ...params }, ...options };
+  return { group: pickTracer(group, 1), params: { group, relay: pickRandom(relays), ...params }, ...options };
+}
+
+/** Creates state that no client touches until the end. Odd mailboxes have no group and retain their messages. */
+function createIdleMailboxes() {
+  const names = Array.from({ length: settings.idleCount }, (_, index) => `${prefix}/idle/${index}`);
+  const params = { failsOn: 'failing', delayMs: Math.max(1, Math.floor((settings.endMs - Date.now()) / 2)) };
+  createMailboxes(names, { controller: { allowAttach: ({ group }) => group === 'recorder' || 'no other group' } });
+  const evenNames = names.filter((_, index) => index % 2 === 0);
+  attachGroup(evenNames, defineRecorder('recorder'), { params, onError: 'deadLetter' });
+  const sender = openSender();
+  for (const name of names) for (const body of [name, 'failing', 'last']) sender.send(name, body);
+  sender.close();
+}
+
+function readIdleMailboxes() {
+  const selector = `${prefix}/idle/*`;
+  const retaining = listMailboxes(selector, CALL_OPTIONS).filter(({ groups }) => groups.length === 0);
+  attachGroup(retaining, defineRecorder('recorder'), { ...ATTACH_OPTIONS, allowEmpty: true });
+  waitUntilHandled(selector, CALL_OPTIONS);
+  let vetoCount = 0;
+  try {
+    attachGroup(selector, defineRecorder('other'), ATTACH_OPTIONS);
+  } catch ({ errors }) {
+    vetoCount = Object.values(errors).filter(({ code }) => code === 'VETOED').length;
+  }
+  const briefcases = getBriefcases(selector, 'recorder', CALL_OPTIONS);
+  return { briefcases, vetoCount, deadLetterCount: deleteDeadLetters(selector, CALL_OPTIONS) };
 }
 
 function createApplication() {
@@ -48,7 +65,7 @@ function createApplication() {
   sources.forEach((mailbox, index) => {
     const groups = [
       configureTracer('main', { sites, endMs: settings.endMs }),
-      { group: tally, params: { bucketCount: 0, noncePeriod: 8 } },
+      { group: index % 3 ? tally : defineJavaGroup('tally', 'Tally'), params: { bucketCount: 0, noncePeriod: 8 } },
     ];
     if (index % 4 === 0) groups.push(configureTracer('rejecting', { failurePeriod: 97 }, { onError: 'deadLetter' }));
     if (index % 4 === 1) groups.push(configureTracer('suspending', { failurePeriod: 97 }));
@@ -57,6 +74,8 @@ function createApplication() {
     attachGroup(mailbox, groups);
   });
   for (const mailbox of [...sinks, sources[0]]) openSubscription(mailbox, 'history').close();
+  createMailbox(`${prefix}/http`, { groups: defineRecorder('recorder') });
+  createIdleMailboxes();
 }
 
 function sendMessages() {
@@ -95,7 +114,7 @@ function pollSubscription() {
 }
 
 function moveRandomMailboxes() {
-  const mailboxes = [...sources, ...relays, ...sinks, hot, `${prefix}/temporary`];
+  const mailboxes = [...sources, ...relays, ...sinks, hot, `${prefix}/temporary`, `${prefix}/http`];
   let nodes = [];
   for (let index = 0; isRunning(); index++) {
     if (index % 20 === 0) nodes = retryCall('listNodes', {}, () => listNodes(CALL_OPTIONS));
@@ -185,11 +204,11 @@ function recordFinalState() {
     readBriefcase(mailbox, 'main', { waits: true, isFinal: true });
     retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
   }
-  // The checker expects a tick after each final read.
+  // The checker expects an expiration of each timer after each final read.
   const briefcases = getBriefcases(sources, 'main');
   const deadlineMs = Date.now() + 30_000;
   for (const mailbox of sources) {
-    const expectedRunCount = briefcases[mailbox].runCount + 6;
+    const expectedRunCount = briefcases[mailbox].runCount + 12;
     while (getBriefcase(mailbox, 'main').runCount < expectedRunCount && Date.now() < deadlineMs) sleep(100);
     for (const { name: group } of describeMailbox(mailbox).groups.filter(({ name }) => name !== 'tally')) {
       retryCall('detach', { mailbox, group }, () => detachGroup(mailbox, group, CALL_OPTIONS)[mailbox]);
@@ -197,6 +216,8 @@ function recordFinalState() {
     retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
   }
   waitUntilHandled([...sources, ...relays], { ...CALL_OPTIONS, transitive: true });
+  retryCall('readIdle', {}, readIdleMailboxes);
+  retryCall('readHttp', {}, () => detachGroup(`${prefix}/http`, 'recorder', CALL_OPTIONS)[`${prefix}/http`].events);
   retryCall('listDeadLetters', {}, () => listDeadLetters(`${prefix}/*`));
   deleteDeadLetters(`${prefix}/*`);
   for (const mailbox of sinks) sendMessage(mailbox, { kind: 'end' });

@@ -1,15 +1,18 @@
 """Usage: roles.py ROLE SETTINGS_JSON. Runs one HTTP client of the workload and prints its history."""
 
+import http.client
+import itertools
 import json
+import os
 import random
+import ssl
 import sys
 import time
+from contextlib import closing, suppress
+from pathlib import Path
 
 import postrider
-
-
-def get_time_ms():
-    return time.time_ns() // 1_000_000
+from commands import get_time_ms
 
 
 def print_record(operation, **fields):
@@ -69,6 +72,50 @@ def poll_subscription(client, settings):
             retry_call("acknowledge", lambda: subscription.acknowledge(offset), **identity, offset=offset)
 
 
+def post_json(cluster, path, request):
+    """Sends the request to random seeds until one returns a result or a permanent error."""
+    context = ssl.create_default_context(cadata=cluster["certificate"])
+    while True:
+        connection = http.client.HTTPSConnection(random.choice(cluster["seeds"]), timeout=3, context=context)
+        with closing(connection), suppress(OSError, http.client.HTTPException):
+            connection.request("POST", path, json.dumps(request), {"Authorization": f"Bearer {cluster['token']}"})
+            response = json.load(connection.getresponse())
+            if not response.get("error", {}).get("retryable"):
+                return response
+        time.sleep(0.2)
+
+
+def probe_http(_, settings):
+    """Sends overlapping, skipped and fenced sequences. At the end, repeats a request on a channel that was idle."""
+    cluster = json.loads(Path(os.environ["POSTRIDER_CLUSTER"]).read_text())
+
+    def open_channel(sender):
+        return post_json(cluster, "/v1/channels", {"sender": sender, "mailbox": settings["prefix"] + "/http"})
+
+    def send_bodies(opened, first_sequence, *bodies):
+        request = {"channel": opened["channel"], "firstSequence": first_sequence, "bodies": bodies}
+        response = post_json(cluster, "/v1/messages", request)
+        return response["error"]["code"] if "error" in response else response["lastSequence"]
+
+    idle = open_channel("idle")
+    send_bodies(idle, 1, "idle")
+    previous = open_channel("active")
+    for base in itertools.takewhile(lambda _: get_time_ms() < settings["endMs"], itertools.count(0, 3)):
+        start_ms = get_time_ms()
+        opened = open_channel("active")
+        responses = [
+            opened["lastSequence"],
+            send_bodies(previous, base + 1, "fenced"),
+            send_bodies(opened, base + 1, base + 1, base + 2),
+            send_bodies(opened, base + 2, "repeated", base + 3),
+            send_bodies(opened, base + 5, "skipped"),
+        ]
+        print_record("probeHttp", startMs=start_ms, result=responses)
+        previous = opened
+        time.sleep(0.2)
+    retry_call("repeatIdleRequest", lambda: send_bodies(idle, 1, "idle"))
+
+
 if __name__ == "__main__":
-    role = {"sendMessages": send_messages, "pollSubscription": poll_subscription}[sys.argv[1]]
+    role = {"sendMessages": send_messages, "pollSubscription": poll_subscription, "probeHttp": probe_http}[sys.argv[1]]
     role(postrider.connect(timeout_seconds=240), json.loads(sys.argv[2]))

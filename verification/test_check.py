@@ -1,4 +1,7 @@
-"""Shows that every check accepts a recorded history and rejects a copy with a planted violation."""
+"""Shows that every check accepts a recorded history and rejects a copy with a planted violation.
+
+The fixture is the JSON of `read_history` for a run of local_run.py with the faults `recover` and `drain`.
+"""
 
 import json
 import lzma
@@ -6,21 +9,38 @@ import unittest
 from pathlib import Path
 
 import check
+import cluster_checks
+import load_checks
+import probe_checks
 from history import History
 
-RECORDED_HISTORY = lzma.decompress(Path(__file__).with_name("recorded-history.json.xz").read_bytes())
+SETTINGS, RECORDS = json.loads(lzma.decompress(Path(__file__).with_name("recorded-history.json.xz").read_bytes()))
+HISTORY = History(SETTINGS, RECORDS)
 
 
 class CheckTest(unittest.TestCase):
     def setUp(self):
-        self.history = History(*json.loads(RECORDED_HISTORY))
+        self.history = HISTORY
         self.source = self.history.settings["sources"][0]
-        self.trace = self.history.traces[self.source, "main"]
+        self.trace = self.restore_later(self.history.traces[self.source, "main"])
         self.messages = self.history.get_runs(self.source, "main", "message")
 
+    def restore_later(self, container):
+        """Returns the list or dictionary, and restores its present items after the test."""
+        self.addCleanup(container.extend if isinstance(container, list) else container.update, container.copy())
+        self.addCleanup(container.clear)
+        return container
+
     def find_calls(self, operation, **fields):
-        calls = (call for call in self.history.calls[operation] if fields.items() <= call.items())
-        return sorted(calls, key=lambda call: call["endMs"])
+        """Replaces the matching calls with copies that the test may change, and returns those by end time."""
+        calls = self.restore_later(self.history.calls[operation])
+        indices = [index for index, call in enumerate(calls) if fields.items() <= call.items()]
+        for index in indices:
+            calls[index] = json.loads(json.dumps(calls[index]))
+        return sorted((calls[index] for index in indices), key=lambda call: call["endMs"])
+
+    def find_result(self, operation, predicate=bool):
+        return next(call["result"] for call in self.find_calls(operation) if predicate(call["result"]))
 
     def assert_violation(self, run_check, expected_text):
         self.assertIn(expected_text, "\n".join(run_check(self.history)))
@@ -29,36 +49,38 @@ class CheckTest(unittest.TestCase):
         self.assertEqual([text for run_check in check.CHECKS for text in run_check(self.history)], [])
 
     def test_rejects_a_truncated_history(self):
-        self.history.deliveries[self.history.settings["sinks"][0]].pop()
-        self.assert_violation(check.check_completion, "not the end marker")
+        self.restore_later(self.history.deliveries[self.history.settings["sinks"][0]]).pop()
+        self.assert_violation(load_checks.check_completion, "not the end marker")
 
     def test_rejects_a_permanent_send_error(self):
-        self.history.failures.append({"operation": "flush", "error": {"code": "SENDER_EXPIRED", "retryable": False}})
-        self.assert_violation(check.check_errors, "SENDER_EXPIRED")
+        self.restore_later(self.history.failures).append(
+            {"operation": "flush", "error": {"code": "SENDER_EXPIRED", "retryable": False}}
+        )
+        self.assert_violation(load_checks.check_errors, "SENDER_EXPIRED")
 
     def test_rejects_a_lost_acknowledged_message(self):
         self.find_calls("open", mailbox=self.source, sender="python-a")[-1]["result"] -= 1
-        self.assert_violation(check.check_sender_restarts, "with acknowledgements up to")
+        self.assert_violation(load_checks.check_sender_restarts, "with acknowledgements up to")
 
     def test_rejects_an_unhandled_message(self):
         self.trace.remove(self.messages[-1])
-        self.assert_violation(check.check_message_order, "handled")
-        self.assert_violation(check.check_commits, "expected run")
+        self.assert_violation(load_checks.check_message_order, "handled")
+        self.assert_violation(load_checks.check_commits, "expected run")
 
     def test_rejects_a_duplicate_run(self):
         self.trace.insert(self.trace.index(self.messages[9]), self.messages[9])
-        self.assert_violation(check.check_message_order, "handled")
-        self.assert_violation(check.check_commits, "expected run")
+        self.assert_violation(load_checks.check_message_order, "handled")
+        self.assert_violation(load_checks.check_commits, "expected run")
 
     def test_rejects_reordered_messages(self):
-        first, second = [run for run in self.messages if run["sender"] == "python-a"][:2]
+        first, second = map(self.restore_later, [run for run in self.messages if run["sender"] == "python-a"][:2])
         first["body"], second["body"] = second["body"], first["body"]
-        self.assert_violation(check.check_message_order, "handled")
+        self.assert_violation(load_checks.check_message_order, "handled")
 
     def test_rejects_an_effect_of_a_discarded_run(self):
-        self.trace[5]["nonce"] += 1
+        self.restore_later(self.trace[5])["nonce"] += 1
         self.trace[5]["chain"] += 1
-        self.assert_violation(check.check_commits, "expected run 7")
+        self.assert_violation(load_checks.check_commits, "expected run 7")
 
     def test_rejects_a_damaged_large_briefcase(self):
         result = self.find_calls("read", mailbox=self.history.settings["hot"], isFinal=True)[0]["result"]
@@ -66,52 +88,188 @@ class CheckTest(unittest.TestCase):
         result["senders"]["python-hot"]["digest"] += 1
         result["senders"]["script-hot"]["count"] -= 1
         for expected_text in ("buckets", "wrong digest", "counted"):
-            self.assert_violation(check.check_tallies, expected_text)
+            self.assert_violation(load_checks.check_tallies, expected_text)
 
     def test_rejects_a_stale_read(self):
         reads = self.find_calls("read", mailbox=self.source, group="main")
         reads[-1]["result"] = reads[0]["result"]
-        self.assert_violation(check.check_reads, "stale read")
+        self.assert_violation(load_checks.check_reads, "stale read")
 
     def test_rejects_an_uncommitted_read(self):
         self.find_calls("read", mailbox=self.source, group="tally", isFinal=False)[-1]["result"]["nonces"][-1] += 1
-        self.assert_violation(check.check_reads, "did not commit")
+        self.assert_violation(load_checks.check_reads, "did not commit")
 
     def test_rejects_a_detach_that_skips_messages(self):
         for call in self.find_calls("attach"):
-            runs = self.history.traces[call["mailbox"], call["group"]]
+            runs = self.restore_later(self.history.traces[call["mailbox"], call["group"]])
             runs[:] = [run for run in runs if (run["kind"], run["version"]) != ("message", 2)]
-        self.assert_violation(check.check_live_groups, "detach of")
+        self.assert_violation(load_checks.check_live_groups, "detach of")
 
     def test_rejects_a_lost_dead_letter(self):
         self.find_calls("listDeadLetters")[0]["result"].pop()
-        self.assert_violation(check.check_failing_handlers, "is_failing=True")
+        self.assert_violation(load_checks.check_failing_handlers, "is_failing=True")
 
     def test_rejects_repeated_expirations(self):
         for timer in ("tick-3", "watchdog"):
             run = next(run for run in self.trace if run.get("timer") == timer)
             self.trace.insert(self.trace.index(run), run)
-        self.assert_violation(check.check_timers, "expected tick-4")
-        self.assert_violation(check.check_timers, "cancelled or expired")
+        self.assert_violation(load_checks.check_timers, "expected tick-4")
+        self.assert_violation(load_checks.check_timers, "cancelled or expired")
 
     def test_rejects_a_decreasing_epoch(self):
         self.find_calls("move", mailbox=self.source)[-1]["result"]["epoch"] = 1
-        self.assert_violation(check.check_moves, "epoch decreased")
+        self.assert_violation(load_checks.check_moves, "epoch decreased")
 
     def test_rejects_a_missing_arrival(self):
         self.trace.remove(self.history.get_runs(self.source, "main", "arrival")[0])
-        self.assert_violation(check.check_moves, "ran onArrival")
+        self.assert_violation(load_checks.check_moves, "ran onArrival")
 
     def test_rejects_a_redelivery_after_acknowledgement(self):
         self.find_calls("acknowledge", mailbox=self.source, instance=0)[-1]["offset"] = self.messages[-1]["offset"]
-        self.assert_violation(check.check_subscriptions, "acknowledged offset")
+        self.assert_violation(load_checks.check_subscriptions, "acknowledged offset")
 
     def test_rejects_a_duplicate_delivery(self):
         poll = next(poll for poll in self.find_calls("poll", mailbox=self.source) if poll["result"])
         poll["result"].append(poll["result"][-1])
-        self.assert_violation(check.check_subscriptions, "other messages")
+        self.assert_violation(load_checks.check_subscriptions, "other messages")
 
     def test_rejects_a_message_of_a_deleted_mailbox(self):
         mailbox = self.find_calls("create")[0]["mailbox"]
-        self.history.traces[mailbox, "incarnation-1"] += self.history.get_runs(mailbox, "incarnation-0", "message")
-        self.assert_violation(check.check_recreation, "differs from the acknowledged")
+        runs = self.restore_later(self.history.traces[mailbox, "incarnation-1"])
+        runs += self.history.get_runs(mailbox, "incarnation-0", "message")
+        self.assert_violation(load_checks.check_recreation, "differs from the acknowledged")
+
+    def test_rejects_a_repeating_timer_that_repeats_expirations(self):
+        run = next(run for run in self.trace if run.get("timer") == "periodic")
+        index = self.trace.index(run)
+        self.trace[index:index] = [run, run]
+        self.assert_violation(load_checks.check_repeating_timers, "three expirations")
+
+    def test_rejects_a_repeating_timer_that_stops(self):
+        self.trace[100:] = [run for run in self.trace[100:] if run.get("timer") != "periodic"]
+        self.assert_violation(load_checks.check_repeating_timers, "stopped")
+
+    def test_rejects_an_unannounced_change_of_node(self):
+        for mailbox in SETTINGS["sources"]:
+            runs = self.restore_later(self.history.traces[mailbox, "main"])
+            runs[:] = [run for run in runs if run["kind"] not in ("arrival", "failover")]
+        self.assert_violation(load_checks.check_failovers, "without onArrival or onFailover")
+
+    def test_rejects_an_overdue_timer_before_the_failover_run(self):
+        timer = {**self.trace[-1], "kind": "timer", "node": "other", "nowMs": self.trace[-1]["nowMs"] + 1500}
+        self.trace += [timer, {**timer, "kind": "failover"}]
+        self.assert_violation(load_checks.check_failovers, "overdue timer")
+
+    def test_rejects_a_repeated_log_line(self):
+        result = self.find_result("logs")
+        result["stdout"] += result["stdout"].splitlines()[-1]
+        self.assert_violation(load_checks.check_logs, "log lines")
+
+    def test_rejects_an_ignored_veto(self):
+        for operation in ("fault", "outage"):
+            self.restore_later(self.history.calls[operation]).clear()
+        result = self.find_result("probeControllers", lambda result: result["hooks"])
+        result.update(installed=result["removed"], deadLetters=[])
+        self.assert_violation(probe_checks.check_controllers, "is_applied=True")
+
+    def test_rejects_an_unreported_veto(self):
+        result = self.find_result("probeControllers", lambda result: "allowAttach" in result["hooks"])
+        result["installed"]["refusals"]["attach"] = None
+        result["deadLetters"].pop()
+        for expected_text in ("returned None", "vetoed effects"):
+            self.assert_violation(probe_checks.check_controllers, expected_text)
+
+    def test_rejects_a_stale_mailbox_controller_during_a_fault(self):
+        self.find_calls("fault")[0].update(startMs=0, endMs=2 * SETTINGS["endMs"])
+        result = self.find_result(
+            "probeControllers", lambda result: result["hooks"] and "mailbox" in result["scopes"][0]
+        )
+        result.update(removed=result["installed"], deadLetters=2 * result["deadLetters"])
+        self.assert_violation(probe_checks.check_controllers, "is_applied=False")
+
+    def test_rejects_exceeded_limits(self):
+        result = self.find_result("probeLimits")
+        result["refusals"]["maxMessageBytes"] = None
+        result["events"][0] *= 2
+        result.update(isPaused=False, deadLetters=[])
+        for expected_text in ("exceeding maxMessageBytes", "was full after", "outbox was full", "maxBriefcaseBytes"):
+            self.assert_violation(probe_checks.check_limits, expected_text)
+        result["backlogBytes"] *= 2
+        self.assert_violation(probe_checks.check_limits, "filled a backlog")
+
+    def test_rejects_damaged_and_lost_large_messages(self):
+        handled, forwarded = self.find_result("probeLimits")["events"]
+        handled[0][2] = False
+        forwarded.pop(0)
+        for expected_text in ("retained messages", "instead of the copies"):
+            self.assert_violation(probe_checks.check_large_messages, expected_text)
+
+    def test_rejects_reordered_and_dropped_effects(self):
+        result = self.find_result("probeEffects")
+        result["events"][0].append(4)
+        result["deadLetters"].clear()
+        for expected_text in ("once and in order", "undeliverable"):
+            self.assert_violation(probe_checks.check_effects, expected_text)
+
+    def test_rejects_a_wrong_suspension(self):
+        result = self.find_result("probeSuspension")
+        result["events"][-1:] = ["periodic", "periodic", "marker"]
+        result.update(suspended=[], unhandledCount=3)
+        for expected_text in ("several expirations", "not reported", "unhandledCount"):
+            self.assert_violation(probe_checks.check_suspension, expected_text)
+        result["value"] = result["value"].replace("bigint", "number")
+        self.assert_violation(probe_checks.check_suspension, "the briefcase has")
+
+    def test_rejects_a_plan_for_another_site(self):
+        self.find_result("probePlans", lambda result: result["plan"])["plan"][0]["site"] = "other"
+        self.assert_violation(probe_checks.check_plans, "wrong plan")
+
+    def test_rejects_traffic_that_a_move_lost(self):
+        for call in self.find_calls("probePlans"):
+            call["result"]["states"][0]["traffic"] = []
+        self.assert_violation(probe_checks.check_plans, "wrong traffic")
+
+    def test_rejects_wrong_outcomes(self):
+        for call in self.find_calls("probeOutcomes"):
+            for outcomes in call["result"]["outcomes"].values():
+                outcomes.update(
+                    {name: "applied" if outcomes[name] == "notApplied" else "notApplied" for name in outcomes}
+                )
+        for expected_text in ("create of", "send of", "move of", "attach of", "delete of", "outcome applied"):
+            self.assert_violation(probe_checks.check_outcomes, expected_text)
+
+    def test_rejects_repeated_http_messages(self):
+        self.find_result("probeHttp")[1] = 1
+        self.find_result("readHttp").append("idle")
+        self.find_calls("repeatIdleRequest")[0]["result"] = 2
+        for expected_text in ("wrong responses", "idle channel", "handled HTTP messages"):
+            self.assert_violation(probe_checks.check_http, expected_text)
+
+    def test_rejects_lost_idle_state(self):
+        result = self.find_result("readIdle")
+        result["briefcases"].popitem()
+        result["vetoCount"] -= 1
+        for expected_text in ("has the events", "controllers"):
+            self.assert_violation(probe_checks.check_idle_mailboxes, expected_text)
+
+    def test_rejects_a_stall_outside_an_outage(self):
+        self.restore_later(self.history.calls["outage"]).clear()
+        self.assert_violation(cluster_checks.check_availability, "outside an outage")
+
+    def test_rejects_an_incomplete_drain(self):
+        call = self.find_calls("drain")[0]
+        node = next(node for node in call["statusAfter"]["nodes"] if node["machine"] == call["arguments"][-1])
+        node["mailboxCount"] = 1
+        call["endMs"] = call["startMs"]
+        self.restore_later(self.messages[-1])["node"] = node["id"]
+        for expected_text in ("the drain of", "a retired node"):
+            self.assert_violation(cluster_checks.check_drains, expected_text)
+
+    def test_rejects_a_recovery_without_effect(self):
+        for call in self.find_calls("recover"):
+            call["statusAfter"] = call["statusBefore"]
+        self.assert_violation(cluster_checks.check_recoveries, "leaderless")
+
+    def test_rejects_an_unhealthy_cluster(self):
+        self.find_result("status")["stdout"] = json.dumps(self.history.calls["recover"][0]["statusBefore"])
+        self.assert_violation(cluster_checks.check_final_health, "unhealthy")

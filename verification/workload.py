@@ -11,17 +11,22 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from commands import POSTRIDER, get_status, record_command
+
 DIRECTORY = Path(__file__).resolve().parent
 COMMANDS = {
-    "script": [str(DIRECTORY.parent / "bin/postrider"), "run", str(DIRECTORY / "roles.js")],
+    "script": [POSTRIDER, "run", str(DIRECTORY / "roles.js")],
+    "probe": [POSTRIDER, "run", str(DIRECTORY / "probes.js")],
     "python": [sys.executable, str(DIRECTORY / "roles.py")],
 }
+LANGUAGES = ["script", "python"]
 COMPLETION_TIMEOUT_SECONDS = 300
 CONTROL_ROLES = 2 * ["moveRandomMailboxes", "readRandomBriefcases"] + [
     "cycleGroups",
     "recreateMailbox",
     "superviseGroups",
 ]
+PROBES = ["probeControllers", "probeLimits", "probeEffects", "probeSuspension", "probePlans", "probeOutcomes"]
 
 
 class Workload:
@@ -36,6 +41,8 @@ class Workload:
             "relays": [f"{prefix}/relay/{index}" for index in range(4)],
             "sinks": [f"{prefix}/sink/{index}" for index in range(2)],
             "hot": f"{prefix}/hot",
+            "idleCount": 40 * options.sources,
+            "limits": json.loads(Path(options.cluster).read_text())["limits"],
             "endMs": int((time.time() + options.seconds) * 1000),
         }
 
@@ -45,7 +52,9 @@ class Workload:
     def start_client(self, language, role, name, instance=0, **settings):
         """Returns the process and the path of its history."""
         path = self.options.output_directory / f"{name}-{instance:04}.jsonl"
-        argument = json.dumps({**self.settings, "name": name, "instance": instance, **settings})
+        argument = json.dumps(
+            {**self.settings, "directory": str(DIRECTORY), "name": name, "instance": instance, **settings}
+        )
         environment = {"POSTRIDER_CLUSTER": self.options.cluster, "PYTHONPATH": str(DIRECTORY.parent / "python")}
         with path.open("w") as history, path.with_suffix(".log").open("w") as log:
             command = [*COMMANDS[language], role, argument]
@@ -91,7 +100,9 @@ class Workload:
             executor.submit(self.run_client, "script", role, f"{role}{index}")
             for index, role in enumerate(CONTROL_ROLES)
         ]
-        for language, sink in zip(COMMANDS, self.settings["sinks"]):
+        futures += [executor.submit(self.run_client, "probe", probe, probe) for probe in PROBES]
+        futures.append(executor.submit(self.run_client, "python", "probeHttp", "probeHttp"))
+        for language, sink in zip(LANGUAGES, self.settings["sinks"]):
             executor.submit(self.run_subscriber, language, f"{language}-subscriber", sink)
             for suffix, mailboxes, size in [("a", sources, 1), ("b", sources, 3), ("hot", hot, self.options.hot_batch)]:
                 name = f"{language}-{suffix}"
@@ -99,8 +110,16 @@ class Workload:
         for future in futures:
             future.result()
         self.run_client("script", "recordFinalState", "final")
-        for language in COMMANDS:
+        for language in LANGUAGES:
             wait_until(lambda: self.has_end_marker(f"{language}-subscriber"), COMPLETION_TIMEOUT_SECONDS)
+        cluster, output_directory = self.options.cluster, self.options.output_directory
+        list(
+            executor.map(
+                lambda name: record_command(cluster, output_directory, "logs", name, "--no-follow"), sources[:6]
+            )
+        )
+        wait_until(lambda: get_status(cluster).get("healthy"), 90)
+        record_command(cluster, output_directory, "status", "--json")
 
     def record_history(self):
         self.options.output_directory.mkdir(parents=True)
@@ -120,11 +139,15 @@ def wait_until(condition, timeout_seconds):
         time.sleep(0.2)
 
 
+def add_load_arguments(parser):
+    parser.add_argument("--seconds", type=int, default=60, help="the duration of the load")
+    parser.add_argument("--sources", type=int, default=24, help="the number of traced mailboxes")
+    parser.add_argument("--hot-batch", type=int, default=500, help="messages per 50 ms from each of two hot senders")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster", help="the cluster's operator.json")
     parser.add_argument("output_directory", type=Path, help="a new directory for the history")
-    parser.add_argument("--seconds", type=int, default=60, help="the duration of the load")
-    parser.add_argument("--sources", type=int, default=24, help="the number of traced mailboxes")
-    parser.add_argument("--hot-batch", type=int, default=500, help="messages per 50 ms from each of two hot senders")
+    add_load_arguments(parser)
     Workload(parser.parse_args()).record_history()

@@ -1,0 +1,180 @@
+"""Checks of the scenarios in probes.js, the HTTP probe and the idle mailboxes."""
+
+from itertools import product
+
+from history import compute_overlap_ms
+
+HOOKS_BY_OPERATION = {
+    "move": {"allowMove", "allowArrival"},
+    "create": {"allowCreate"},
+    "attach": {"allowAttach"},
+    "send": {"allowSender"},
+    "createEffect": {"allowCreate"},
+    "attachEffect": {"allowAttach"},
+}
+FORWARDED_COPY_COUNT = 4
+DELETE_EFFECT_TIMEOUT_MS = 30_000
+MAX_ENVELOPE_BYTES = 256
+
+
+def is_refusal(error, code, text):
+    return bool(error) and (error["code"], error["outcome"]) == (code, "notApplied") and text in error["message"]
+
+
+def check_controllers(history):
+    faults = history.calls["fault"] + history.calls["outage"]
+    for call in history.calls["probeControllers"]:
+        result, vetoed_effect_count = call["result"], 0
+        # A node that gets no answer from the catalog applies the cluster and site controllers that it saw last.
+        may_be_stale = "mailbox" not in result["scopes"][0] and compute_overlap_ms(call, faults) > 0
+        for phase, (operation, hooks) in product(("installed", "removed"), HOOKS_BY_OPERATION.items()):
+            veto = next(iter(hooks.intersection(result["hooks"])), None)
+            refusals, is_applied = result[phase]["refusals"], result[phase]["isApplied"][operation]
+            context = f"{call['prefix']}: {operation} with {veto=} {phase} at {result['scopes']} has {is_applied=}"
+            history.coverage["vetoes"] += not is_applied
+            if is_applied != (veto is None or phase == "removed"):
+                if veto and may_be_stale:
+                    history.coverage["requests that a stale controller decided"] += 1
+                else:
+                    yield context
+            if operation not in refusals:
+                vetoed_effect_count += not is_applied
+            elif refusals[operation] if is_applied else not is_refusal(refusals[operation], "VETOED", f"no {veto}"):
+                yield f"{context}, but returned {refusals[operation]}"
+        if [letter["message"].startswith("VETOED") for letter in result["deadLetters"]] != [True] * vetoed_effect_count:
+            yield f"{call['prefix']}: expected {vetoed_effect_count} vetoed effects, but found {result['deadLetters']}"
+
+
+def check_limits(history):
+    limits = history.settings["limits"]
+    for call in history.calls["probeLimits"]:
+        prefix, result = call["prefix"], call["result"]
+        for limit, error in result["refusals"].items():
+            if not is_refusal(error, "LIMIT_EXCEEDED", str(limits[limit])):
+                yield f"{prefix}: exceeding {limit} returned {error}"
+        saved = [length for _, length, _ in result["events"][0][:-1]]
+        if not sum(saved[:-1]) < limits["maxBacklogBytes"] <= sum(saved) + MAX_ENVELOPE_BYTES * len(saved):
+            yield f"{prefix}: the backlog was full after {sum(saved)} bytes"
+        if result["backlogBytes"] > 2 * limits["maxBacklogBytes"] + limits["maxMessageBytes"]:
+            yield f"{prefix}: a handler filled a backlog to {result['backlogBytes']} bytes"
+        forwarded_bytes = FORWARDED_COPY_COUNT * sum(length for _, length, _ in result["forwarded"])
+        if forwarded_bytes - result["backlogBytes"] > limits["maxOutboxBytes"]:
+            history.coverage["full outboxes"] += 1
+            if not result["isPaused"]:
+                yield f"{prefix}: a group ran although its outbox was full"
+        if ["maxBriefcaseBytes" in letter["message"] for letter in result["deadLetters"]] != [True]:
+            yield f"{prefix}: expected one dead letter for maxBriefcaseBytes, but found {result['deadLetters']}"
+
+
+def check_large_messages(history):
+    for call in history.calls["probeLimits"]:
+        sends, (handled, forwarded) = call["result"]["sends"], call["result"]["events"]
+        expected = []
+        for send in sends:
+            event, outcome = [send["index"], send["length"], True], send.get("error", {}).get("outcome")
+            if outcome is None or outcome == "unknown" and event in handled:
+                expected.append(event)
+        expected.append([len(sends), 0, True])
+        if handled != expected:
+            yield f"{call['prefix']}: expected the retained messages {expected}, but handled {handled}"
+        if forwarded != [event for event in expected for _ in range(FORWARDED_COPY_COUNT)]:
+            yield f"{call['prefix']}: forwarded {forwarded} instead of the copies of {expected}"
+
+
+def check_effects(history):
+    for call in history.calls["probeEffects"]:
+        result = call["result"]
+        subjects = [letter["subject"] for letter in result["deadLetters"] if not letter["subject"].startswith("move")]
+        if call["endMs"] - call["startMs"] > DELETE_EFFECT_TIMEOUT_MS and any(s.startswith("delete") for s in subjects):
+            history.coverage["delete effects that timed out"] += 1
+            continue
+        if result["events"] != [[2, 3], [1, 2, 3, 4], [5], "end"] or result["child"]:
+            yield f"{call['prefix']}: the effects did not apply once and in order: {result}"
+        if subjects != [f"send {call['prefix']}child"]:
+            yield f"{call['prefix']}: expected one undeliverable send, but found {result['deadLetters']}"
+
+
+def check_suspension(history):
+    for call in history.calls["probeSuspension"]:
+        prefix, result, events = call["prefix"], call["result"], call["result"]["events"]
+        if [event for event in events if event != "periodic"] != [result["value"], "first", "marker"]:
+            yield f"{prefix}: sent {result['value']}, but the briefcase has {events}"
+        elif events.index("marker") - events.index("first") > 2:
+            yield f"{prefix}: several expirations of one timer were waiting: {events}"
+        if result["suspended"] != ["recorder"] * 2 or not is_refusal(result["refusal"], "GROUP_SUSPENDED", "recorder"):
+            yield f"{prefix}: a suspension was not reported: {result['suspended']}, {result['refusal']}"
+        if result["unhandledCount"] != 2:
+            yield f"{prefix}: expected unhandledCount 2, but received {result['unhandledCount']}"
+
+
+def check_plans(history):
+    for call in history.calls["probePlans"]:
+        result, expected_plans = call["result"], []
+        for state in result["states"]:
+            counts = {item["site"]: item["messageCount"] for item in state["traffic"]}
+            sent = {result["majoritySite"]: 30, result["minoritySite"]: 20}
+            # Traffic ages early after moves and failovers, so a round that a fault delayed may find less.
+            if not counts.items() <= sent.items() or counts != sent and call["endMs"] - call["startMs"] < 3500:
+                yield f"wrong traffic: {call}"
+            site = max(counts.keys() & state["sites"], key=counts.get, default=state["site"])
+            expected_plans.append([] if site == state["site"] else [{"name": result["mailbox"], "site": site}])
+        if result["plan"] not in expected_plans:
+            yield f"wrong plan: {call}"
+
+
+def check_outcomes(history):
+    for call in history.calls["probeOutcomes"]:
+        for operation, outcomes in call["result"]["outcomes"].items():
+            for mailbox, outcome in outcomes.items():
+                state = call["result"]["states"].get(mailbox, {})
+                application_count = {
+                    "create": bool(state) or mailbox in call["result"]["outcomes"]["delete"],
+                    "send": len(state.get("events", [])),
+                    "move": state.get("epoch", 0) - 1,
+                    "attach": state.get("groupCount", 0) - 1,
+                    "delete": not state,
+                }[operation]
+                history.coverage[f"{operation} {outcome}"] += 1
+                # A move to the current machine succeeds without a new epoch.
+                minimum = int(outcome == "applied" and operation != "move")
+                if not minimum <= application_count <= int(outcome != "notApplied"):
+                    yield f"{operation} of {mailbox} had the outcome {outcome}, but the state is {state}"
+
+
+def check_http(history):
+    for index, call in enumerate(history.calls["probeHttp"]):
+        if call["result"] != [3 * index, "SENDER_FENCED", 3 * index + 2, 3 * index + 3, "SEQUENCE_GAP"]:
+            yield f"wrong responses after sequence {3 * index}: {call}"
+    for call in history.calls["repeatIdleRequest"]:
+        history.coverage["expired channels"] += call["result"] == "SENDER_EXPIRED"
+        if call["result"] not in (1, "SENDER_EXPIRED"):
+            yield f"wrong response on an idle channel: {call}"
+    for call in history.calls["readHttp"]:
+        if call["result"] != ["idle", *range(1, 3 * len(history.calls["probeHttp"]) + 1)]:
+            yield f"the handled HTTP messages differ from the acknowledged ones: {call}"
+
+
+def check_idle_mailboxes(history):
+    count = history.settings["idleCount"]
+    for result in (call["result"] for call in history.calls["readIdle"]):
+        for index in range(count):
+            mailbox = f"{history.settings['prefix']}/idle/{index}"
+            events = result["briefcases"].get(mailbox, {}).get("events", [])
+            expected = ([mailbox, "failing", "last"], 0) if index % 2 else ([mailbox, "last"], 1)
+            if ([event for event in events if event != "delayed"], events.count("delayed")) != expected:
+                yield f"{mailbox} has the events {events}"
+        if (result["vetoCount"], result["deadLetterCount"]) != (count, count // 2):
+            yield f"{count} mailboxes kept {result['vetoCount']} controllers, {result['deadLetterCount']} dead letters"
+
+
+CHECKS = [
+    check_controllers,
+    check_limits,
+    check_large_messages,
+    check_effects,
+    check_suspension,
+    check_plans,
+    check_outcomes,
+    check_http,
+    check_idle_mailboxes,
+]

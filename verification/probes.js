@@ -1,0 +1,300 @@
+// Usage: postrider run probes.js PROBE SETTINGS_JSON. Repeats one scenario on new mailboxes and prints its history.
+import { ATTACH_OPTIONS, CALL_OPTIONS, isRunning, pickRandom, recordCall, retryCall, settings } from './calls.js';
+import { defineRecorder, executor, payloadReader } from './groups.js';
+
+const recorder = defineRecorder('recorder');
+const listIndices = (count) => Array.from({ length: count }, (_, index) => index);
+
+/** One execution of a probe. Its mailboxes share a prefix, and no other client uses them. */
+class Round {
+  constructor(probe, index) {
+    this.index = index;
+    this.prefix = `${settings.prefix}/${probe}/${index}/`;
+    this.nodes = this.retry('listNodes', () => listNodes(CALL_OPTIONS)).filter(({ state }) => state !== 'retired');
+  }
+
+  retry(step, call) {
+    let result;
+    retryCall('step', { prefix: this.prefix, step }, () => {
+      result = call();
+    });
+    return result;
+  }
+
+  /** Returns the permanent error of `call`, or null if it succeeds. */
+  getRefusal(step, call) {
+    return this.retry(step, () => {
+      try {
+        call();
+        return null;
+      } catch (error) {
+        if (error.retryable) throw error;
+        return { code: error.code, message: error.message, outcome: error.outcome };
+      }
+    });
+  }
+
+  createMailbox(suffix, options) {
+    this.retry('create', () => createMailbox(this.prefix + suffix, { ...CALL_OPTIONS, ...options }));
+    return this.prefix + suffix;
+  }
+
+  sendBodies(mailbox, bodies, options) {
+    const sender = openSender(null, { ...CALL_OPTIONS, ...options });
+    for (const body of bodies) sender.send(mailbox, body);
+    this.retry('flush', () => sender.flush());
+    sender.close();
+  }
+
+  moveAtRandom(mailbox) {
+    const { machine } = pickRandom(this.nodes);
+    recordCall('move', { mailbox, machine }, () => moveMailbox(mailbox, { machine }, CALL_OPTIONS));
+  }
+
+  describeMailbox(mailbox) {
+    return this.retry('describe', () => describeMailbox(mailbox, CALL_OPTIONS));
+  }
+
+  waitUntilHandled(selector) {
+    return this.retry('wait', () => waitUntilHandled(selector, { ...CALL_OPTIONS, onSuspended: 'report' }));
+  }
+
+  readEvents(mailbox, group = recorder) {
+    this.waitUntilHandled(mailbox);
+    return this.retry('read', () => getBriefcase(mailbox, group, CALL_OPTIONS)).events;
+  }
+
+  listDeadLetters() {
+    const letters = this.retry('listDeadLetters', () => listDeadLetters(`${this.prefix}*`, CALL_OPTIONS));
+    return letters.map(({ subject, error }) => ({ subject, message: error.message }));
+  }
+}
+
+/** Makes one request for each controller hook, and an effect for two of them. Returns what happened. */
+function requestGuardedOperations(round, guarded, driver, phase) {
+  const before = round.describeMailbox(guarded);
+  const sites = round.nodes.map(({ site }) => site).filter((site) => site !== before.site);
+  const refusals = {
+    move: round.getRefusal('move', () => moveMailbox(guarded, { site: pickRandom(sites) }, CALL_OPTIONS)),
+    create: round.getRefusal('create', () => createMailbox(`${guarded}/${phase}`, CALL_OPTIONS)),
+    attach: round.getRefusal('attach', () => attachGroup(guarded, defineRecorder(phase), ATTACH_OPTIONS)),
+    send: round.getRefusal('send', () => {
+      const sender = openSender(phase, CALL_OPTIONS);
+      if (sender.getLastSequence(guarded) === 0) sender.send(guarded, phase);
+      sender.close();
+    }),
+  };
+  round.sendBodies(driver, [
+    [
+      ['createMailbox', `${guarded}/${phase}-effect`],
+      ['attachGroup', guarded, defineRecorder(`${phase}-effect`)],
+      ['send', driver, []],
+    ],
+  ]);
+  round.waitUntilHandled(driver);
+  const after = round.describeMailbox(guarded);
+  const isApplied = {
+    move: after.epoch > before.epoch,
+    create: round.describeMailbox(`${guarded}/${phase}`) !== null,
+    attach: after.groups.some(({ name }) => name === phase),
+    send: round.readEvents(guarded).includes(phase),
+    createEffect: round.describeMailbox(`${guarded}/${phase}-effect`) !== null,
+    attachEffect: after.groups.some(({ name }) => name === `${phase}-effect`),
+  };
+  return { refusals, isApplied };
+}
+
+function probeControllers(round) {
+  const driver = round.createMailbox('driver', { groups: executor });
+  const guarded = round.createMailbox('guarded', { groups: recorder });
+  const siteScopes = [...new Set(round.nodes.map(({ site }) => site))].map((site) => ({ site }));
+  const scopes = [[{ mailbox: guarded }], siteScopes, [{}]][round.index % 3];
+  const candidates = ['allowAttach', 'allowSender', pickRandom(['allowMove', 'allowArrival'])];
+  if (!scopes[0].mailbox) candidates.push('allowCreate');
+  const hooks = candidates.filter(() => Math.random() < 0.7);
+  const members = hooks.map((hook) => `${hook}: ({ mailbox }) => !mailbox.startsWith('${guarded}') || 'no ${hook}'`);
+  const setControllers = (definition) => {
+    for (const scope of scopes) round.retry('setController', () => setController(scope, definition, CALL_OPTIONS));
+  };
+  setControllers(`{ ${members.join(', ')} }`);
+  const installed = requestGuardedOperations(round, guarded, driver, 'installed');
+  setControllers(null);
+  const removed = requestGuardedOperations(round, guarded, driver, 'removed');
+  return { scopes, hooks, installed, removed, deadLetters: round.listDeadLetters() };
+}
+
+/** Sends messages of up to 3/4 of maxMessageBytes until BACKLOG_FULL. Returns each length with its error. */
+function fillBacklog(mailbox, block) {
+  const { maxMessageBytes, maxBacklogBytes } = settings.limits;
+  const sends = [];
+  for (let savedBytes = 0; sends.at(-1)?.error?.code !== 'BACKLOG_FULL' && savedBytes < 2 * maxBacklogBytes; ) {
+    const [index, length] = [sends.length, Math.floor(Math.random() ** 2 * maxMessageBytes * 0.75)];
+    const body = { index, text: ''.padEnd(length, block) };
+    const { error } = recordCall('sendPayload', { mailbox }, () => sendMessage(mailbox, body, CALL_OPTIONS));
+    sends.push({ index, length, error });
+    if (error) sleep(500);
+    else savedBytes += length;
+  }
+  return sends;
+}
+
+/** Fills a backlog, and then an outbox by forwarding each message four times to a mailbox without a group. */
+function probeLimits(round) {
+  const { maxMessageBytes, maxNestingDepth, maxNameBytes, maxBriefcaseBytes } = settings.limits;
+  // The block is longer than the window of the log's compression.
+  const block = listIndices(8000).map(() => Math.random().toString(36).slice(2)).join('');
+  const [source, destination] = [round.createMailbox('source'), round.createMailbox('destination')];
+  const nested = listIndices(maxNestingDepth + 1).reduce((value) => [value], 0);
+  const refusals = {
+    maxMessageBytes: round.getRefusal('send', () => sendMessage(source, '.'.repeat(maxMessageBytes), CALL_OPTIONS)),
+    maxNestingDepth: round.getRefusal('send', () => sendMessage(source, nested, CALL_OPTIONS)),
+    maxNameBytes: round.getRefusal('create', () => createMailbox(source.padEnd(maxNameBytes + 1, 'x'), CALL_OPTIONS)),
+  };
+  const sends = fillBacklog(source, block);
+  round.moveAtRandom(source);
+  const attachReader = (mailbox, params) => {
+    const options = { ...ATTACH_OPTIONS, params: { block, ...params }, onError: 'deadLetter', timeoutMs: 20_000 };
+    round.retry('attach', () => attachGroup(mailbox, payloadReader, options));
+  };
+  attachReader(source, { destinations: Array(4).fill(destination) });
+  sleep(4000);
+  round.moveAtRandom(source);
+  round.moveAtRandom(destination);
+  const readForwarded = () => round.retry('read', () => getBriefcase(source, payloadReader, CALL_OPTIONS)).events;
+  const forwarded = readForwarded();
+  const { backlogBytes } = round.describeMailbox(destination);
+  round.sendBodies(source, [{ index: sends.length, text: '' }]);
+  sleep(500);
+  const isPaused = readForwarded().at(-1)?.[0] !== sends.length;
+  attachReader(destination, { destinations: [] });
+  round.sendBodies(source, [{ index: -1, text: '', paddingBytes: maxBriefcaseBytes }]);
+  const events = [source, destination].map((mailbox) => round.readEvents(mailbox, payloadReader));
+  sleep(4000);
+  return { refusals, sends, forwarded, backlogBytes, isPaused, events, deadLetters: round.listDeadLetters() };
+}
+
+/** One handler run creates, configures, moves and deletes a mailbox, and then creates and deletes it again. */
+function probeEffects(round) {
+  const collector = round.createMailbox('collector', { groups: recorder });
+  const driver = round.createMailbox('driver', { groups: executor });
+  const child = `${round.prefix}child`;
+  const configureGroups = (name) => [{ group: defineRecorder(name), params: { collector } }];
+  round.sendBodies(driver, [
+    [
+      ['createMailbox', child, { groups: configureGroups('first') }],
+      ['send', child, 1],
+      ['attachGroup', child, configureGroups('second')],
+      ['send', child, 2],
+      ['moveMailbox', child, { site: pickRandom(round.nodes).site }],
+      ['send', child, 3],
+      ['detachGroup', child, 'second'],
+      ['send', child, 4],
+      ['deleteMailbox', child],
+      ['send', child, 'undeliverable'],
+      ['createMailbox', child, { groups: configureGroups('third') }],
+      ['send', child, 5],
+      ['deleteMailbox', child],
+      ['send', collector, 'end'],
+    ],
+  ]);
+  round.moveAtRandom(driver);
+  round.waitUntilHandled(driver);
+  const events = round.readEvents(collector);
+  return { events, child: round.describeMailbox(child), deadLetters: round.listDeadLetters() };
+}
+
+/** Returns JSON text that distinguishes all value types. */
+function serializeValue(root) {
+  return JSON.stringify(root, function (key, converted) {
+    const value = this[key];
+    if (value instanceof Date) return ['Date', value.getTime()];
+    if ([Map, Set, Uint8Array].some((type) => value instanceof type)) return [value.constructor.name, ...value];
+    return ['bigint', 'number'].includes(typeof value) ? `${typeof value} ${value}` : converted;
+  });
+}
+
+/** Suspends a group with a repeating timer, moves it, replaces it, suspends it again and detaches it by force. */
+function probeSuspension(round) {
+  const mailbox = round.createMailbox('main', { groups: recorder, params: { failsOn: 'first', periodMs: 50 } });
+  const collections = [new Map([[1, new Set(['é😀'])]]), Uint8Array.of(0, 255), { key: [null, true] }];
+  const value = [NaN, -Infinity, Math.random(), 2 ** 40, -(7n ** 30n), new Date(), ...collections];
+  round.sendBodies(mailbox, [value, 'first']);
+  const suspended = round.waitUntilHandled(mailbox).map(({ group }) => group);
+  sleep(300);
+  round.moveAtRandom(mailbox);
+  sleep(300);
+  round.sendBodies(mailbox, ['marker', 'second', 'unhandled']);
+  const options = { ...ATTACH_OPTIONS, params: { failsOn: 'second' } };
+  round.retry('replace', () => replaceGroup(mailbox, recorder, options));
+  suspended.push(...round.waitUntilHandled(mailbox).map(({ group }) => group));
+  const refusal = round.getRefusal('detach', () => detachGroup(mailbox, recorder, CALL_OPTIONS));
+  const result = round.retry('detach', () => detachGroup(mailbox, recorder, { ...CALL_OPTIONS, force: true }));
+  const events = result[mailbox].events.map((event) => (Array.isArray(event) ? serializeValue(event) : event));
+  return { value: serializeValue(value), suspended, refusal, events, unhandledCount: result.unhandledCount };
+}
+
+/** Sends from two sites, moves the mailbox, and plans its next move. */
+function probePlans(round) {
+  const mailbox = round.createMailbox('main', { groups: recorder });
+  const majoritySite = pickRandom(round.nodes).site;
+  const minoritySite = pickRandom(round.nodes.filter(({ site }) => site !== majoritySite)).site;
+  round.sendBodies(mailbox, listIndices(30), { site: majoritySite });
+  round.moveAtRandom(mailbox);
+  round.sendBodies(mailbox, listIndices(20), { site: minoritySite });
+  sleep(500);
+  const observeState = () => {
+    const { site, traffic } = round.describeMailbox(mailbox);
+    const nodes = round.retry('listNodes', () => listNodes(CALL_OPTIONS));
+    const sites = nodes.filter(({ state }) => state === 'up' || state === 'down').map((node) => node.site);
+    return { site, traffic, sites };
+  };
+  const before = observeState();
+  const plan = round.retry('plan', () => planMoves(`${round.prefix}*`, CALL_OPTIONS));
+  return { mailbox, majoritySite, minoritySite, plan, states: [before, observeState()] };
+}
+
+/** Calls `call` with a timeout of 1 ms to 3 s. Returns 'applied', 'notApplied' or 'unknown' by mailbox name. */
+function getOutcomes(names, call) {
+  const outcomes = Object.fromEntries(names.map((name) => [name, 'applied']));
+  try {
+    if (names.length > 0) call(Math.ceil(3000 ** Math.random()));
+  } catch (error) {
+    if (!error.retryable) throw error;
+    for (const name of names) {
+      if (!error.succeeded?.includes(name)) outcomes[name] = (error.errors?.[name] ?? error).outcome;
+    }
+  }
+  return outcomes;
+}
+
+/** Lets calls time out, and reads what they did. */
+function probeOutcomes(round) {
+  const candidates = listIndices(8).map((index) => round.prefix + index);
+  const create = getOutcomes(candidates, (timeoutMs) => createMailboxes(candidates, { groups: recorder, timeoutMs }));
+  const names = candidates.filter((name) => create[name] === 'applied');
+  const [deleted, kept] = [names.slice(0, 3), names.slice(3)];
+  const { machine } = pickRandom(round.nodes);
+  const sends = kept.map((name) => getOutcomes([name], (timeoutMs) => sendMessage(name, 'message', { timeoutMs })));
+  const outcomes = {
+    create,
+    send: Object.assign({}, ...sends),
+    move: getOutcomes(kept, (timeoutMs) => moveMailbox(kept, { machine }, { timeoutMs })),
+    attach: getOutcomes(kept, (callTimeoutMs) => attachGroup(kept, defineRecorder('second'), { callTimeoutMs })),
+    delete: getOutcomes(deleted, (timeoutMs) => deleteMailbox(deleted, { timeoutMs })),
+  };
+  sleep(300);
+  const states = {};
+  for (const { name, epoch, groups } of round.retry('list', () => listMailboxes(`${round.prefix}*`, CALL_OPTIONS))) {
+    states[name] = { epoch, groupCount: groups.length, events: kept.includes(name) ? round.readEvents(name) : [] };
+  }
+  return { outcomes, states };
+}
+
+const probes = { probeControllers, probeLimits, probeEffects, probeSuspension, probePlans, probeOutcomes };
+const probe = args[0];
+for (let index = 0; isRunning(); index++) {
+  const round = new Round(probe, index);
+  recordCall(probe, { prefix: round.prefix }, () => probes[probe](round));
+  round.retry('delete', () => deleteMailbox(`${round.prefix}*`, { ...CALL_OPTIONS, force: true, allowEmpty: true }));
+  sleep(100);
+}
