@@ -47,6 +47,14 @@ public final class ChannelTable {
         return index.get(Key.of(sender));
     }
 
+    /** Reads the objects at {@code depth} on the way to the first channel. The result has no meaning. */
+    long prefetchState(int depth) {
+        if (depth == 0 || size == 0) {
+            return size;
+        }
+        return depth == 1 ? channels.length : channels[0].getRecentMessageCount();
+    }
+
     void put(Channel channel) {
         int index = Arrays.binarySearch(ids, 0, size, channel.id);
         if (index < 0) {

@@ -64,6 +64,19 @@ public final class Prefetcher {
         checksum += sum;
     }
 
+    public void prefetchForSnapshot(@Nullable Mailbox[] mailboxes, int count) {
+        prefetchBriefcases(mailboxes, count);
+        prefetchOutboxes(mailboxes, count);
+        long sum = 0;
+        for (int depth = 0; depth < 3; depth++) {
+            for (int index = 0; index < count; index++) {
+                Mailbox mailbox = mailboxes[index];
+                sum += mailbox == null ? 0 : readForSnapshot(mailbox, depth);
+            }
+        }
+        checksum += sum;
+    }
+
     /** Loads the first {@link #BATCH_SIZE} groups with their next events. */
     public void prefetchForTasks(Iterable<Group> groups) {
         long sum = 0;
@@ -110,6 +123,13 @@ public final class Prefetcher {
             }
         }
         return sum;
+    }
+
+    private static long readForSnapshot(Mailbox mailbox, int depth) {
+        return mailbox.channels.prefetchState(depth)
+                + (depth == 0
+                        ? mailbox.name.hashCode()
+                        : mailbox.name.length() + mailbox.requests.getEntries().size());
     }
 
     private static long readForTask(Group group, int depth) {

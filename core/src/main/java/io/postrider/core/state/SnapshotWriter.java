@@ -94,8 +94,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
         @Nullable Mailbox[] mailboxes = new Mailbox[count];
         state.findMailboxes(
                 Arrays.copyOfRange(mailboxIds, nextMailboxIndex, nextMailboxIndex + count), count, mailboxes);
-        prefetcher.prefetchForAppend(mailboxes, count);
-        prefetcher.prefetchBriefcases(mailboxes, count);
+        prefetcher.prefetchForSnapshot(mailboxes, count);
     }
 
     void captureMailbox(Mailbox mailbox) {

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a state machine's snapshot to a new file, with one chunk in the heap at a time. */
+/** Streams a state machine's snapshot to a new file, with about a frame of chunks in the heap at a time. */
 final class SnapshotWriter implements Cancellable {
     private final ReplicaContext context;
     private final LogPosition logPosition;
@@ -23,6 +23,8 @@ final class SnapshotWriter implements Cancellable {
     private final long fileId;
     private final SnapshotFile file;
     private StateMachine.@Nullable SnapshotSource source;
+    private List<LogRecord> unwrittenChunks = new ArrayList<>();
+    private long writtenBytes;
     private long byteCount;
     private boolean isCancelled;
 
@@ -49,6 +51,9 @@ final class SnapshotWriter implements Cancellable {
     }
 
     private void writeNextChunk() {
+        if (isCancelled) {
+            return;
+        }
         if (!context.store().hasSpaceForSnapshots()) {
             onDiskFull();
             return;
@@ -58,22 +63,44 @@ final class SnapshotWriter implements Cancellable {
         if (bytes == null) {
             closeSource();
             SnapshotInfo snapshot = new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes);
-            submitUpdate(file::makeDurable, () -> onFinished.accept(snapshot));
+            DiskQueue.Update write = takeWrite();
+            submitUpdate(
+                    () -> {
+                        write.run();
+                        file.makeDurable();
+                    },
+                    () -> onFinished.accept(snapshot));
             file.close();
             return;
         }
         LogRecord chunk = new LogRecord(
                 RecordType.SNAPSHOT_CHUNK, context.log().getShardId(), logPosition.index(), logPosition.term(), bytes);
-        long position = byteCount;
-        byteCount = SnapshotFile.getNextPosition(position, chunk, blockBytes);
-        submitUpdate(
-                () -> {
-                    List<Slice> parts = new ArrayList<>();
-                    chunk.encode(fileId + position, parts);
-                    parts.add(LogRecord.getPadding(chunk.getByteCount(), blockBytes));
-                    file.write(position, parts);
-                },
-                this::writeNextChunk);
+        unwrittenChunks.add(chunk);
+        byteCount = SnapshotFile.getNextPosition(byteCount, chunk, blockBytes);
+        // Chunks are small for the sake of the loop. A write for each would be half of the device's requests.
+        if (byteCount - writtenBytes < context.getSettings().frameBytes()) {
+            context.getLoop().executeInBackground(this::writeNextChunk);
+        } else {
+            submitUpdate(takeWrite(), this::writeNextChunk);
+        }
+    }
+
+    private DiskQueue.Update takeWrite() {
+        List<LogRecord> chunks = unwrittenChunks;
+        long startPosition = writtenBytes;
+        int blockBytes = context.getSettings().blockBytes();
+        unwrittenChunks = new ArrayList<>();
+        writtenBytes = byteCount;
+        return () -> {
+            List<Slice> parts = new ArrayList<>();
+            long position = startPosition;
+            for (LogRecord chunk : chunks) {
+                chunk.encode(fileId + position, parts);
+                parts.add(LogRecord.getPadding(chunk.getByteCount(), blockBytes));
+                position = SnapshotFile.getNextPosition(position, chunk, blockBytes);
+            }
+            file.write(startPosition, parts);
+        };
     }
 
     private void submitUpdate(DiskQueue.Update update, Runnable onSuccess) {
