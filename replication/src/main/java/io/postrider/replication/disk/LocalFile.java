@@ -14,9 +14,8 @@ import java.util.List;
 /** A file of the local file system. Block-aligned writes bypass the page cache, because they are rarely read again. */
 final class LocalFile implements DiskFile {
     private static final int BLOCK_BYTES = 4096;
-    private static final int BUFFER_BYTES = 1 << 20;
-    private static final ThreadLocal<ByteBuffer> BUFFERS = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+    private static final int MIN_FREE_BYTES = 1 << 20;
+    private static final ThreadLocal<ByteBuffer> BUFFERS = ThreadLocal.withInitial(HugePageBuffer::allocateBuffer);
 
     private final Path path;
     private final FileStore fileStore;
@@ -111,7 +110,7 @@ final class LocalFile implements DiskFile {
     /** The JDK reports ENOSPC and EDQUOT only as localized text, so the free space is checked as well. */
     private IOException classifyFailure(IOException exception) throws IOException {
         boolean isFull = String.valueOf(exception.getMessage()).matches(".*(No space left|quota exceeded).*")
-                || fileStore.getUsableSpace() < BUFFER_BYTES;
+                || fileStore.getUsableSpace() < MIN_FREE_BYTES;
         return isFull ? new DiskFullException("no space left for " + path) : exception;
     }
 
