@@ -36,6 +36,10 @@ final class Leadership {
     private static final int BUSY_WINDOW_BYTES = 1 << 20;
     private static final int BUSY_INTERVAL_MS = 3;
 
+    // From 300,000 messages/s a shard is near the capacity of its loop, which larger entries raise.
+    private static final int PEAK_WINDOW_MESSAGES = 300 * BUSY_WINDOW_MS;
+    private static final int PEAK_INTERVAL_MS = 12;
+
     /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
     private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;
 
@@ -56,7 +60,9 @@ final class Leadership {
     private long bufferedBytes;
     private long windowEndMs = Long.MIN_VALUE;
     private long windowBytes;
+    private long windowStartMessageCount;
     private boolean busy;
+    private boolean nearPeak;
     private long streamEndMs = Long.MIN_VALUE;
     private boolean ended;
 
@@ -88,7 +94,7 @@ final class Leadership {
         growth = new GrowthControl(this);
         flush = new DeferredTask(this, 0, this::flushProposals);
         pacedFlush = new DeferredTask(this, () -> context.loop().getBatchIntervalMs() * 3L / 4, this::flushProposals);
-        busyFlush = new DeferredTask(this, BUSY_INTERVAL_MS, this::flushProposals);
+        busyFlush = new DeferredTask(this, () -> nearPeak ? PEAK_INTERVAL_MS : BUSY_INTERVAL_MS, this::flushProposals);
         lazyFlush = new DeferredTask(this, () -> 2L * context.loop().getBatchIntervalMs(), this::flushProposals);
     }
 
@@ -110,9 +116,13 @@ final class Leadership {
 
     /** Adds a command to the next log entry. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        boolean isPaced = command instanceof Command.AppendRuns || command instanceof Command.Commit;
+        boolean isPaced = nearPeak
+                ? !(command instanceof Command.MoveCommand)
+                : command instanceof Command.AppendRuns || command instanceof Command.Commit;
         boolean isFlushPending = pacedFlush.isRequested() || busyFlush.isRequested();
-        if (!isPaced || !isFlushPending || bufferedBytes + payloadBytes >= MAX_ENTRY_BYTES / 4) {
+        if (!isPaced
+                || !isFlushPending
+                || bufferedBytes + payloadBytes >= (nearPeak ? MAX_ENTRY_BYTES : MAX_ENTRY_BYTES / 4)) {
             flush.request();
         }
         addCommand(command, payloadBytes, callback);
@@ -215,6 +225,8 @@ final class Leadership {
         long nowMs = getMonotonicMs();
         if (nowMs >= windowEndMs) {
             busy = windowBytes >= BUSY_WINDOW_BYTES && nowMs < windowEndMs + BUSY_WINDOW_MS;
+            nearPeak = busy && counters.acceptedMessages - windowStartMessageCount >= PEAK_WINDOW_MESSAGES;
+            windowStartMessageCount = counters.acceptedMessages;
             windowEndMs = nowMs + BUSY_WINDOW_MS;
             windowBytes = 0;
         }
