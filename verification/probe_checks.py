@@ -88,7 +88,9 @@ def check_effects(history):
         if call["endMs"] - call["startMs"] > DELETE_EFFECT_TIMEOUT_MS and any(s.startswith("delete") for s in subjects):
             history.coverage["delete effects that timed out"] += 1
             continue
-        if result["events"] != [[2, 3], [1, 2, 3, 4], [5], "end"] or result["child"]:
+        # Each group has its own cursor, so the first two may reach their detach in either order.
+        events = sorted(result["events"][:2], key=str) + result["events"][2:]
+        if events != [[1, 2, 3, 4], [2, 3], [5], "end"] or result["child"]:
             yield f"{call['prefix']}: the effects did not apply once and in order: {result}"
         if subjects != [f"send {call['prefix']}child"]:
             yield f"{call['prefix']}: expected one undeliverable send, but found {result['deadLetters']}"
