@@ -47,3 +47,13 @@ In headless Chromium on busy cores, one load each, with 200,000 mailboxes on thr
 (0.6 s for the node's first request), a search after 0.5 s and a mailbox after 0.4 s. A mock status with 400 sites and 2,000
 nodes appeared after 0.6 s, or 1.8 s at twice the machine load, and a refresh took about 0.1 s of CPU time. The layout was
 the problem: a site that is down has no traffic, so it was the last of 400 rows. Such sites now come first.
+
+## A silent node
+
+A sender paused for the request's timeout of 2 s and then 3 s of tolerated silence. The silence is now 0.5 s for a node that
+has answered within 250 ms. Every failure selects another node, which starts with 3 s again, so a slow link cannot fail
+for ever. Retries carry sequence numbers and are safe.
+
+With the sender's node frozen, three alternating runs on busy cores paused 5.9, 5.6 and 5.6 s before, and 2.5, 2.9 and 3.1 s
+after. A shorter request timeout was rejected: it would expire during an ordinary failover, and could send the client
+to the frozen node.

@@ -15,6 +15,8 @@ from .errors import PostriderError, parse_error
 ATTEMPT_TIMEOUT_MS = 2000
 # How long a node may stay silent after a request's own timeout before the next node is tried.
 _SILENCE_SECONDS = 3.0
+# Applies once a node has answered in half this time. After a false alarm, the retry gets the longer time again.
+_FAST_NODE_SILENCE_SECONDS = 0.5
 
 
 def compute_retry_delay(failure_count: int) -> float:
@@ -32,6 +34,7 @@ class ConnectionPool:
         self._tls_context = ssl.create_default_context(cadata=certificate)
         self._lock = threading.Lock()
         self._url_index = 0
+        self._fast_url_index = -1
         self._idle_connections: list[http.client.HTTPConnection] = []
 
     def call_once(
@@ -45,11 +48,13 @@ class ConnectionPool:
         """Returns the parsed response, or raises PostriderError. `on_sent` runs once the request is written."""
         query = {"timeoutMs": ATTEMPT_TIMEOUT_MS, **query}
         url_index, connection = self._acquire_connection()
+        silence_seconds = _FAST_NODE_SILENCE_SECONDS if url_index == self._fast_url_index else _SILENCE_SECONDS
+        start_time = time.monotonic()
         try:
             if connection.sock is None:
                 connection.connect()
             assert connection.sock is not None
-            connection.sock.settimeout(query["timeoutMs"] / 1000 + _SILENCE_SECONDS)
+            connection.sock.settimeout(query["timeoutMs"] / 1000 + silence_seconds)
             connection.request(method, f"{path}?{urlencode(query)}", body, self._headers)
             on_sent()
             response = connection.getresponse()
@@ -60,6 +65,8 @@ class ConnectionPool:
             if isinstance(cause, ssl.SSLCertVerificationError):
                 raise PostriderError("UNAUTHORIZED", message) from cause
             raise PostriderError("UNAVAILABLE", message, retryable=True, outcome="unknown") from cause
+        if time.monotonic() - start_time < _FAST_NODE_SILENCE_SECONDS / 2:
+            self._fast_url_index = url_index
         error = None if response.status == 200 else parse_error(result)
         self._release_connection(url_index, connection, failed=error is not None and error.retryable)
         if error:
