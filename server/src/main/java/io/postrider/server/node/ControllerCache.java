@@ -20,6 +20,9 @@ final class ControllerCache {
     private static final Codec<ControllerSet> CODEC = Codec.of(ControllerSet.class);
     private static final int RENEWAL_TIMEOUT_MS = 250;
 
+    /** Applies once the catalog has announced a newer version. It covers one call to a silent catalog replica. */
+    private static final int STALE_RENEWAL_TIMEOUT_MS = 5000;
+
     private final CatalogClient catalog;
     private final EventLoop loop;
     private final StateFile<ControllerSet> file;
@@ -52,7 +55,8 @@ final class ControllerCache {
         long nowNs = callerLoop.getNanoTime();
         if (nowNs - current.expiresAtNs() >= 0) {
             loop.execute(() -> refresher.awaitFetch(
-                    RENEWAL_TIMEOUT_MS, () -> callerLoop.execute(() -> callback.accept(lease.sourcesBySite()))));
+                    version < requiredVersion ? STALE_RENEWAL_TIMEOUT_MS : RENEWAL_TIMEOUT_MS,
+                    () -> callerLoop.execute(() -> callback.accept(lease.sourcesBySite()))));
             return;
         }
         if (nowNs - current.renewAtNs() >= 0) {

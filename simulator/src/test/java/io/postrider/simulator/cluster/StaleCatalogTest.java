@@ -1,7 +1,10 @@
 package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
@@ -11,13 +14,14 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.server.node.NodeRuntime;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** {@code drain} and {@code recover} while the catalog, or the nodes' copy of it, lacks a recent change. */
+/** Operator calls while the catalog, or the nodes' copy of it, lacks a recent change. */
 class StaleCatalogTest {
     private final ClusterFixture fixture = new ClusterFixture(1, 1, 1);
     private final SimulatedCluster cluster = fixture.cluster;
@@ -63,6 +67,20 @@ class StaleCatalogTest {
         fixture.getMachine(0).installEmptyDisk();
         fixture.getMachine(0).start();
         rebootAndRecover();
+    }
+
+    @Test
+    void controllerSetAfterACatalogFailoverAppliesAtOnce() {
+        startCluster(4, 3);
+        SimulatedMachine catalogLeader =
+                cluster.findLeader(ShardIds.CATALOG).getNode().getMachine();
+        SimulatedMachine owner = fixture.getMachine(catalogLeader == fixture.getMachine(3) ? 0 : 3);
+        fixture.createMailboxes(List.of(owner));
+        catalogLeader.pause();
+        fixture.await(fixture.getOperator().setController(ControllerScope.CLUSTER, "allowAttach"));
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator()
+                        .attachGroup(Selector.of(owner.getName()), HandlerRuntime.defineGroup("check", "1"))))
+                .hasMessageContaining("allowAttach");
     }
 
     private void startCluster(int machineCount, int seedCount) {
