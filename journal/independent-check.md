@@ -50,8 +50,8 @@ No run lost, repeated or reordered a message. All but the first finding came fro
 | Attaching equal params with reordered keys gave `GROUP_CONFLICT`. | Params were compared as bytes. `Map.of` has another order in each JVM. | Attach compares decoded values. Reordered params that contain bytes still conflict. |
 | A cycle of two mailboxes stalled with `maxBacklogBytes` 200,000 and `maxOutboxBytes` 100,000. | Both backlogs and outboxes were full; one outbox had overshot its limit fourfold. | Open. It drains with limits of 16 MB and 1 MB. A cycle that multiplies messages can fill any limit. `status` reports the stall. |
 | `poll({timeoutMs: 0})` returned nothing although messages were saved. | The first fetch had not returned. | Documented. |
-| A move to a restarted machine took up to 15 s. | It waits until leadership has returned there. | Open; a delay only. |
-| Python senders paused 5 s when their node became silent. | Not investigated; script senders paused less than 3 s. | Open; a delay only. |
+| A move to a restarted machine took up to 15 s. | It waits until leadership has returned there. | Shortened; see [leadership-return.md](leadership-return.md). |
+| Python senders paused 5 s when their node became silent. | A fixed socket timeout. | Shortened to 2.5 s; see [http-and-python.md](http-and-python.md). |
 
 A wrong guess: reads that stalled for 16 s in run 2 ended just after a clock jump. The logs show that they ended with the
 return of leadership, for which moves were waiting.

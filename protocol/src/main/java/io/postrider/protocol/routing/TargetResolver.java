@@ -35,6 +35,7 @@ public final class TargetResolver {
     private static final int MAX_LEADER_AGE_MS = 500;
     private static final int PROBE_TIMEOUT_MS = 3000;
     private static final int MAX_LIVENESS_PROBES = 16;
+    private static final Backoff RETRY_BACKOFF = new Backoff(20, 400);
     /** How long a matching node may be alive without leading a shard, as it is after a restart. */
     private static final int LEADERSHIP_TIMEOUT_MS = 45_000;
 
@@ -231,7 +232,7 @@ public final class TargetResolver {
 
         private void scheduleRetry() {
             cancelSteps();
-            pendingSteps.add(Backoff.DEFAULT.scheduleRetry(loop, retryCount++, this::refreshTopology));
+            pendingSteps.add(RETRY_BACKOFF.scheduleRetry(loop, retryCount++, this::refreshTopology));
         }
 
         private void failResolution(String reason) {

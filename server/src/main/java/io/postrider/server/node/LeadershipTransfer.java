@@ -27,11 +27,16 @@ final class LeadershipTransfer {
     /** A transfer that fails has paused the shard, so attempts become rare. */
     private static final Backoff OFFER_BACKOFF = new Backoff(250, 10_000);
 
+    /** A node that has just started can serve this rate before its code is compiled. */
+    private static final int COLD_MESSAGES_PER_SECOND = 2000;
+
     private final NodeLoop loop;
     private final Replica replica;
     private final HostedShard shard;
     private @Nullable Stopwatch caughtUpAge;
     private @Nullable Cancellable pendingOffer;
+    private final Stopwatch termAge;
+    private final long initialMessageCount;
     private long targetId;
     private long warmUpMs;
     private int transferCount;
@@ -40,6 +45,8 @@ final class LeadershipTransfer {
         this.loop = loop;
         this.replica = replica;
         this.shard = shard;
+        termAge = new Stopwatch(loop.getRouter().getLoop());
+        initialMessageCount = countAcceptedMessages();
     }
 
     /** Starts a transfer to the best voter that has caught up, if there is one. */
@@ -75,14 +82,18 @@ final class LeadershipTransfer {
         }
         if (caughtUpAge == null) {
             caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
-            ShardReport report = shard.readShardReport();
-            warmUpMs = report == null || report.mailboxCount() == 0
-                    ? 0
-                    : loop.getAgent().getConfig().settings().warmUpMs();
+            boolean isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
+                    > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
+            warmUpMs = isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0;
         }
         if (pendingOffer == null && caughtUpAge.getElapsedMs() >= warmUpMs) {
             offerLeadership(loop.getAgent().getAddresses().resolveNode(target.node()), plan.version());
         }
+    }
+
+    private long countAcceptedMessages() {
+        ShardReport report = shard.readShardReport();
+        return report == null ? 0 : report.totals().acceptedMessages();
     }
 
     private void offerLeadership(NodeInfo target, long planVersion) {

@@ -7,7 +7,7 @@ import io.postrider.replication.api.ReplicationSettings;
  * Tuning values of a node.
  *
  * @param repairDelayMs the silence after which a leader replaces a replica
- * @param warmUpMs how long the preferred node follows a shard that has mailboxes before it leads it again
+ * @param warmUpMs how long the preferred node follows a busy shard before it leads it again
  */
 public record NodeSettings(ShardSettings shard, ReplicationSettings replication, int repairDelayMs, int warmUpMs) {
     public static final NodeSettings DEFAULT =

@@ -3,6 +3,7 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.RecoveryMode;
@@ -66,6 +67,21 @@ class RepairTest {
         assertThat(fixture.waitUntilSettled().nodes()).allMatch(node -> node.isUp() && node.mailboxCount() == 1);
         fixture.assertThreeReplicasPerShard();
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void moveToARestartedNodeDoesNotWaitForAWarmUpOfQuietShards() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        for (int index = 0; index < 4; index++) {
+            fixture.await(fixture.getOperator().createMailbox("resident/" + index, Target.ofMachine("machine-1")));
+        }
+        fixture.createMailboxes(List.of(fixture.getMachine(0)));
+        fixture.getMachine(1).kill();
+        fixture.runFor(8000);
+        fixture.getMachine(1).start();
+        assertThat(fixture.measureSimulatedMs(() -> fixture.await(
+                        fixture.getOperator().moveMailbox(Selector.of("machine-0"), Target.ofMachine("machine-1")))))
+                .isLessThan(1500);
     }
 
     @Test
