@@ -49,7 +49,10 @@ public final class RecoverCommand implements Runnable {
                     .toList();
             if (!waitingShards.isEmpty()) {
                 throw new IllegalStateException(
-                        waitingShards.size() + " shards still have no leader:" + String.join("", waitingShards));
+                        waitingShards.size() + " shards still have no leader:" + String.join("", waitingShards)
+                                + (selection.acceptsDataLoss
+                                        ? ""
+                                        : "\nBring a missing machine back, or use --accept-data-loss to continue from the longest reachable log."));
             }
         }
     }
