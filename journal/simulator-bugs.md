@@ -39,3 +39,7 @@ Two more came from writing down the fault model, before the first run:
 - Replacing a live voter as remove, then promote passes through two voters, where the loss of one machine is final. The
   order is now promote, then remove. Bug 5 is the case that this advice missed.
 - A late duplicate of a client's create request could bring a deleted mailbox back. Creates now carry a token.
+
+Seed 1001202 destroyed a machine half a second after it had joined. Its shard never had a leader, and two empty replicas
+kept waiting for it. That lasts until the machine is drained, as documented for a lost machine, so the simulated operator
+now drains it.

@@ -50,7 +50,7 @@ includes closures.
 
 ## False alarms
 
-Each was an error in a checker, which was corrected and not loosened beyond the documented behaviour.
+Each was taken for an error in a checker. [test-review.md](test-review.md) found five corrections too loose, and they were tightened.
 
 - A message's id was split by the end of a segment, so the scan missed it. Bodies now carry it twice.
 - An unsynced write that survived a power loss is durable, but had never been reported as synced.

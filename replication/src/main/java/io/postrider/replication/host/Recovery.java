@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * It takes no part in consensus until they have answered, and does not campaign until its log has reached theirs.
  *
  * <p>Every answer that carries the nonce was given after the restart, so any one answer per peer is enough. Keeping the
- * lowest position ends the wait for an uncommitted tail that has vanished, and does not chase a busy leader.
+ * lowest position ends the wait for an uncommitted tail that has vanished, and does not rise with the log of a busy leader.
  */
 final class Recovery {
     private static final int ANSWER_TIMEOUT_MS = 3000;

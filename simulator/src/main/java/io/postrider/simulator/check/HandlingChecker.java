@@ -14,10 +14,12 @@ import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,15 @@ final class HandlingChecker extends Checker {
     /** The first message that a mailbox accepted without a consumer, which the next consumer must get. */
     private final Map<MailboxHistory, Long> retainedOffsets = new HashMap<>();
 
+    /** The mailboxes that had a consumer before the current operation. */
+    private final Set<MailboxHistory> consumedMailboxes = new HashSet<>();
+
+    /** The failed runs without a message that no dead letter has accounted for. */
+    private final Map<EventAttempt, Integer> eventFailureCounts = new HashMap<>();
+
     private record Attempt(int messageId, String group) {}
+
+    private record EventAttempt(String mailbox, String group, Handler handler) {}
 
     HandlingChecker(SimulatedCluster cluster, History history) {
         super(Property.P1, cluster, history);
@@ -47,6 +57,13 @@ final class HandlingChecker extends Checker {
                     new Attempt(
                             history.identifyMessage(message.body()).id,
                             run.getInvocation().definition().name()),
+                    1,
+                    Integer::sum);
+        } else if (run.hasFailed()) {
+            Invocation invocation = run.getInvocation();
+            eventFailureCounts.merge(
+                    new EventAttempt(
+                            invocation.mailbox(), invocation.definition().name(), invocation.handler()),
                     1,
                     Integer::sum);
         }
@@ -72,6 +89,12 @@ final class HandlingChecker extends Checker {
     @Override
     public void onCommandCommitted(int shardId, long term, Command command) {
         retainedOffsets.keySet().removeIf(HandlingChecker::hasConsumer);
+        consumedMailboxes.clear();
+        if (command instanceof Command.ApplyOperation) {
+            history.mailboxes.values().stream()
+                    .filter(HandlingChecker::hasConsumer)
+                    .forEach(consumedMailboxes::add);
+        }
     }
 
     @Override
@@ -79,7 +102,9 @@ final class HandlingChecker extends Checker {
         MailboxHistory mailbox = group.mailbox;
         long expectedOffset = retainedOffsets.getOrDefault(mailbox, (long) mailbox.events.size());
         require(
-                group.startOffset <= expectedOffset
+                (consumedMailboxes.contains(mailbox)
+                                ? group.startOffset == expectedOffset
+                                : group.startOffset <= expectedOffset)
                         && mailbox.events.subList((int) group.startOffset, (int) expectedOffset).stream()
                                 .allMatch(event -> event.message() == null),
                 () -> group + " starts at offset " + group.startOffset + ", expected " + expectedOffset);
@@ -113,10 +138,23 @@ final class HandlingChecker extends Checker {
                                 + " failures");
                 consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
             }
-            case "onArrival" -> consumeEvent(mailbox.getGroup(letter.group()), Handler.ARRIVAL, null);
-            case "onFailover" -> consumeEvent(mailbox.getGroup(letter.group()), Handler.FAILOVER, null);
+            case "onArrival", "onFailover" -> {
+                Handler handler = letter.subject().equals("onArrival") ? Handler.ARRIVAL : Handler.FAILOVER;
+                requireFailedRuns(mailbox, letter, handler);
+                consumeEvent(mailbox.getGroup(letter.group()), handler, null);
+            }
+            case "migrateBriefcase" -> requireFailedRuns(mailbox, letter, Handler.REPLACE);
             default -> {}
         }
+    }
+
+    private void requireFailedRuns(MailboxHistory mailbox, DeadLetter letter, Handler handler) {
+        int remainingCount = eventFailureCounts.merge(
+                new EventAttempt(mailbox.name, letter.group(), handler), -MAX_ATTEMPTS, Integer::sum);
+        require(
+                remainingCount >= 0,
+                () -> "group " + letter.group() + " of " + mailbox + " skipped " + letter.subject() + " after "
+                        + (remainingCount + MAX_ATTEMPTS) + " failures");
     }
 
     private void consumeEvent(GroupHistory group, Handler kind, @Nullable SentMessage message) {

@@ -20,11 +20,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ public final class History {
     public final List<SentMessage> messages = new ArrayList<>();
     public final List<SenderHistory> senders = new ArrayList<>();
     public final Map<Long, MailboxHistory> mailboxes = new LinkedHashMap<>();
+
+    /** The group names for which a call or a committed effect has requested a forced detach. */
+    public final Set<String> forcedDetachNames = new HashSet<>();
 
     final Scheduler scheduler;
     final HandlerRuntime handlers;
@@ -139,6 +144,11 @@ public final class History {
 
     void recordCommit(GroupHistory group, Run run) {
         groupsByCommittedRun.put(run.getId(), group);
+        for (Effect effect : run.getEffects()) {
+            if (effect instanceof Effect.DetachGroup detach && detach.force()) {
+                forcedDetachNames.add(detach.group());
+            }
+        }
         publish(listener -> listener.onRunCommitted(group, run));
         group.runs.add(run);
     }

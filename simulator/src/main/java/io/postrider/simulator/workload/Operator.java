@@ -19,7 +19,6 @@ import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,9 +34,6 @@ final class Operator {
     private final CheckedCluster checked;
     private final History history;
     private final CallTracker calls;
-
-    /** A create may return as soon as another call has reserved the name, so its result is checked at the end. */
-    private final List<Runnable> finalChecks = new ArrayList<>();
 
     Operator(CheckedCluster checked, CallTracker calls) {
         this.checked = checked;
@@ -56,9 +52,9 @@ final class Operator {
                 "createMailbox",
                 spec.name(),
                 client.createMailbox(spec),
-                _ -> finalChecks.add(() -> require(
+                _ -> require(
                         existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
-                        () -> "createMailbox returned, but no mailbox " + spec.name() + " existed")));
+                        () -> "createMailbox returned, but no mailbox " + spec.name() + " existed"));
     }
 
     private long countIncarnations(String name) {
@@ -137,13 +133,30 @@ final class Operator {
     }
 
     void detachGroup(String selector, String group, boolean force) {
+        if (force) {
+            history.forcedDetachNames.add(group);
+        }
         calls.trackCall(
                 "detachGroup " + group,
                 selector,
                 client.detachGroup(Selector.of(selector), group, force),
-                results -> results.values().forEach(this::checkDetachedGroup),
+                results -> results.forEach((name, result) -> {
+                    require(
+                            force || result.unhandledCount() == 0 || isDetachedByForce(name, group),
+                            () -> "a detach without force left messages unhandled");
+                    checkDetachedGroup(result);
+                }),
                 ErrorCode.GROUP_NOT_FOUND,
                 ErrorCode.GROUP_SUSPENDED);
+    }
+
+    /** A forced detach also answers a waiting detach without force. */
+    private boolean isDetachedByForce(String mailboxName, String groupName) {
+        return history.forcedDetachNames.contains(groupName)
+                && history.mailboxes.values().stream()
+                        .filter(mailbox -> mailbox.name.equals(mailboxName))
+                        .flatMap(mailbox -> mailbox.groups.values().stream())
+                        .anyMatch(group -> group.name.equals(groupName) && group.removedByForce);
     }
 
     private void checkDetachedGroup(DetachedGroup result) {
@@ -239,7 +252,6 @@ final class Operator {
 
     /** Compares the directory with the mailboxes that exist. Nothing else may be in progress. */
     void checkDirectory() {
-        finalChecks.forEach(Runnable::run);
         List<MailboxLocation> expected = history.mailboxes.values().stream()
                 .filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
                 .sorted(Comparator.comparing(mailbox -> mailbox.name))

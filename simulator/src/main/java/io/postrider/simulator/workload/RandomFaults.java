@@ -89,6 +89,7 @@ public final class RandomFaults implements ClusterObserver {
         addFault("full disk", 2, this::fillDisk);
         addFault("new machine", 1, _ -> addMachine());
         addFault("drain", 1, this::replaceMachine);
+        addFault("drain of a node", 3, this::drainSecondNode);
         addFault(
                 "failed fsync",
                 1,
@@ -291,6 +292,11 @@ public final class RandomFaults implements ClusterObserver {
             machine.installEmptyDisk();
             return;
         }
+        // The empty replicas of a shard that never had a leader wait for its owner until that is drained.
+        if (machine.getNodes().stream()
+                .anyMatch(node -> !node.isRunning() || !node.getRuntime().isServing())) {
+            drainMachine(machine, cluster.addClient(Role.OPERATOR).operations());
+        }
         leavingMachines.add(machine);
         machine.destroy();
         if (cluster.getMachines().size() - leavingMachines.size() < Membership.REPLICA_COUNT) {
@@ -320,6 +326,15 @@ public final class RandomFaults implements ClusterObserver {
             scheduler.scheduleMs(
                     error == null ? 0 : 500, error == null ? machine::destroy : () -> drainMachine(machine, operator));
         });
+    }
+
+    /** The node's replicas move to the first node of its machine, through joint memberships. */
+    private void drainSecondNode(SimulatedMachine machine) {
+        if (machine.getNodes().size() > 1) {
+            var _ = cluster.addClient(Role.OPERATOR)
+                    .operations()
+                    .drain(Target.ofNode(machine.getNodes().getLast().getInfo().getName()));
+        }
     }
 
     private void addMachine() {

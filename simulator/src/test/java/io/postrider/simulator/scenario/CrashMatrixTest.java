@@ -42,7 +42,7 @@ class CrashMatrixTest {
     }
 
     /** The source hosts the mailbox first. For a create and a delete, the destination is one more bystander. */
-    enum Victim {
+    enum FaultTarget {
         SOURCE,
         DESTINATION,
         DIRECTORY,
@@ -56,16 +56,16 @@ class CrashMatrixTest {
     }
 
     /** {@code afterApply} lets the leader apply the entry and send what follows from it before the fault. */
-    record Cell(int seed, Call call, String step, boolean afterApply, Victim victim, Fault fault) {}
+    record Cell(int seed, Call call, String step, boolean afterApply, FaultTarget faultTarget, Fault fault) {}
 
     static List<Cell> listCells() {
         List<Cell> cells = new ArrayList<>();
         for (Call call : Call.values()) {
             for (String step : call.steps) {
-                for (Victim victim : Victim.values()) {
+                for (FaultTarget faultTarget : FaultTarget.values()) {
                     for (Fault fault : Fault.values()) {
-                        cells.add(new Cell(cells.size(), call, step, false, victim, fault));
-                        cells.add(new Cell(cells.size(), call, step, true, victim, fault));
+                        cells.add(new Cell(cells.size(), call, step, false, faultTarget, fault));
+                        cells.add(new Cell(cells.size(), call, step, true, faultTarget, fault));
                     }
                 }
             }
@@ -75,25 +75,25 @@ class CrashMatrixTest {
 
     @ParameterizedTest
     @MethodSource("listCells")
-    void operationFinishesWithoutTheVictim(Cell cell) {
+    void operationFinishesWithoutTheFailedMachine(Cell cell) {
         scenario = new Scenario(cell.seed(), Scenario.createSpec(MACHINE_COUNT));
         scenario.cluster.getHandlers().setBehavior(run -> run.writeField(run.getParent() == null ? 1500 : 0));
-        Map<Victim, SimulatedMachine> machines = assignMachines();
+        Map<FaultTarget, SimulatedMachine> machines = assignMachines();
         SendStream stream = null;
         if (cell.call() != Call.CREATE) {
-            scenario.createMailbox(MAILBOX, machines.get(Victim.SOURCE), "counter");
+            scenario.createMailbox(MAILBOX, machines.get(FaultTarget.SOURCE), "counter");
             stream = scenario.openStream(MAILBOX);
             scenario.startTraffic(stream, 20_000);
         }
-        CompletableFuture<Void> injected = scheduleFault(cell, machines.get(cell.victim()));
+        CompletableFuture<Void> injected = scheduleFault(cell, machines.get(cell.faultTarget()));
 
         scenario.cluster.await(
                 switch (cell.call()) {
                     case MOVE ->
-                        scenario.startMove(MAILBOX, machines.get(Victim.DESTINATION))
+                        scenario.startMove(MAILBOX, machines.get(FaultTarget.DESTINATION))
                                 .handle((results, error) ->
-                                        checkMoveResult(cell, machines.get(Victim.DESTINATION), results, error));
-                    case CREATE -> scenario.startCreation(MAILBOX, machines.get(Victim.SOURCE), "counter");
+                                        checkMoveResult(cell, machines.get(FaultTarget.DESTINATION), results, error));
+                    case CREATE -> scenario.startCreation(MAILBOX, machines.get(FaultTarget.SOURCE), "counter");
                     case DELETE -> scenario.operator.deleteMailbox(Selector.of(MAILBOX), false);
                 });
         scenario.cluster.await(injected);
@@ -118,7 +118,7 @@ class CrashMatrixTest {
      */
     private static Void checkMoveResult(
             Cell cell, SimulatedMachine target, Map<String, OperationResult.Located> results, Throwable error) {
-        if (cell.victim() == Victim.DESTINATION
+        if (cell.faultTarget() == FaultTarget.DESTINATION
                 && Scenario.MOVE_STEPS.indexOf(cell.step()) < Scenario.MOVE_STEPS.indexOf("ApplyLastChunk")) {
             assertThat(error).isInstanceOfSatisfying(PostriderException.class, exception -> {
                 assertThat(exception.getCode()).isEqualTo(ErrorCode.NO_LIVE_NODE);
@@ -132,29 +132,29 @@ class CrashMatrixTest {
         return null;
     }
 
-    private Map<Victim, SimulatedMachine> assignMachines() {
+    private Map<FaultTarget, SimulatedMachine> assignMachines() {
         SimulatedMachine directory = scenario.getLeaderMachine(ShardIds.getDirectoryShard(MAILBOX));
         SimulatedMachine catalog = scenario.getLeaderMachine(ShardIds.CATALOG);
         List<SimulatedMachine> others = new ArrayList<>(scenario.cluster.getMachines());
         others.removeAll(List.of(directory, catalog));
         return Map.of(
-                Victim.SOURCE,
+                FaultTarget.SOURCE,
                 others.get(0),
-                Victim.DESTINATION,
+                FaultTarget.DESTINATION,
                 others.get(1),
-                Victim.DIRECTORY,
+                FaultTarget.DIRECTORY,
                 directory,
-                Victim.CATALOG,
+                FaultTarget.CATALOG,
                 catalog);
     }
 
-    private CompletableFuture<Void> scheduleFault(Cell cell, SimulatedMachine victim) {
+    private CompletableFuture<Void> scheduleFault(Cell cell, SimulatedMachine machine) {
         CompletableFuture<Void> injected = new CompletableFuture<>();
         Runnable fault = () -> {
             switch (cell.fault()) {
-                case KILL -> victim.kill();
-                case FREEZE -> victim.pause();
-                case CUT_OFF -> scenario.cluster.getNetwork().isolateHost(victim.getHost());
+                case KILL -> machine.kill();
+                case FREEZE -> machine.pause();
+                case CUT_OFF -> scenario.cluster.getNetwork().isolateHost(machine.getHost());
             }
             injected.complete(null);
         };

@@ -33,10 +33,10 @@ class MembershipFaultsTest {
     private Replica leader;
 
     /** Steps 2 to 5: the learner is committed, the promotion is appended and committed, the removal is appended. */
-    static Stream<Arguments> listStepsAndVictims() {
+    static Stream<Arguments> listStepsAndMachines() {
         return IntStream.rangeClosed(2, 5)
                 .boxed()
-                .flatMap(step -> IntStream.range(0, 3).mapToObj(victimIndex -> Arguments.of(step, victimIndex)));
+                .flatMap(step -> IntStream.range(0, 3).mapToObj(failedIndex -> Arguments.of(step, failedIndex)));
     }
 
     @AfterEach
@@ -46,23 +46,23 @@ class MembershipFaultsTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listStepsAndVictims")
-    void silentVoterThatReturnsRestoresTheQuorum(int step, int victimIndex) {
+    @MethodSource("listStepsAndMachines")
+    void silentVoterThatReturnsRestoresTheQuorum(int step, int failedIndex) {
         startCluster(4, 1);
         scenario.getMachine(2).pause();
         waitForMembershipSteps(step);
-        scenario.getMachine(List.of(0, 1, 3).get(victimIndex)).destroy();
+        scenario.getMachine(List.of(0, 1, 3).get(failedIndex)).destroy();
         scenario.getMachine(2).resume();
         scenario.sendMessages(stream, 3);
     }
 
     @ParameterizedTest
-    @MethodSource("listStepsAndVictims")
-    void drainOntoTheSameMachineSurvivesTheLossOfAnyMachine(int step, int victimIndex) {
+    @MethodSource("listStepsAndMachines")
+    void drainOntoTheSameMachineSurvivesTheLossOfAnyMachine(int step, int failedIndex) {
         startCluster(3, 2);
         var _ = scenario.operator.drain(Target.ofNode(getVoter(2).getName()));
         waitForMembershipSteps(step);
-        scenario.getMachine(victimIndex).destroy();
+        scenario.getMachine(failedIndex).destroy();
         scenario.sendMessages(stream, 3);
         scenario.cluster.addMachine().start();
     }
