@@ -4,7 +4,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.disk.Disk;
 import io.postrider.replication.disk.DiskFile;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A file that holds one segment after another. Its name carries no order, so recycling it changes no metadata. */
@@ -43,9 +43,12 @@ final class SegmentFile {
 
     /** Writes zeros, because fdatasync is fast only on blocks that were written before. */
     void preallocate() throws IOException {
-        Slice zeros = Slice.of(new byte[(int) Math.min(capacity, 64 << 10)]);
+        Slice zeros = Slice.of(new byte[(int) Math.min(capacity, 256 << 10)]);
         DiskFile file = open();
-        file.write(0, Collections.nCopies((int) (capacity / zeros.length()), zeros));
+        // A log write waits for the write that the device is serving, so each is short.
+        for (long position = 0; position + zeros.length() <= capacity; position += zeros.length()) {
+            file.write(position, List.of(zeros));
+        }
         file.sync();
     }
 
