@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * all later ones, so a handler can create a mailbox, send to it and delete it.
  */
 public final class Outbox {
-    static final int PREFETCH_DEPTH = 4;
+    static final int PREFETCH_DEPTH = 6;
 
     final NavigableMap<String, Route> routes = new TreeMap<>();
 
@@ -69,11 +69,9 @@ public final class Outbox {
         return switch (depth) {
             case 1 -> route.id + (route.sender == null ? 0 : 1) + controls.size();
             case 2 -> route.entries.size() + route.destination.hashCode();
-            default ->
-                route.destination.length()
-                        + (route.entries.isEmpty()
-                                ? 0
-                                : route.entries.getFirst().sendIndex());
+            case 3 -> route.destination.length() + (route.entries.peekFirst() == null ? 0 : 1);
+            case 4 -> route.entries.isEmpty() ? 0 : route.entries.getFirst().sendIndex();
+            default -> route.entries.isEmpty() ? 0 : route.entries.getFirst().getByteCount();
         };
     }
 

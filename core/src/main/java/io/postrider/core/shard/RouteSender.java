@@ -50,8 +50,17 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     }
 
     void addEntry(OutboxEntry entry) {
-        unsent.add(entry);
-        sendReleasedEntries();
+        if (channel != null
+                && !stopped
+                && opening == null
+                && unsent.isEmpty()
+                && mailbox.getOrCreateOutbox().isReleased(entry)) {
+            // Passing through the queue would cost a cache miss and a write barrier.
+            sendEntry(channel, entry);
+        } else {
+            unsent.add(entry);
+            sendReleasedEntries();
+        }
     }
 
     /** Returns whether the destination's backlog was full, and has accepted nothing since. */
@@ -75,6 +84,11 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
             leadership.proposeLazily(new Command.ConfirmSends(
                     mailbox.id, mailbox.epoch, route.destination, route.id, acknowledgedSequence));
         }
+    }
+
+    @Override
+    public long prefetchState(int depth) {
+        return sentSequence;
     }
 
     @Override
@@ -133,10 +147,14 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
                             .resumeChannel(
                                     route.destination, route.destinationId, route.channelId, sentSequence + 1, this);
                 }
-                sentSequence++;
-                channel.send(((Effect.Send) unsent.removeFirst().effect()).body());
+                sendEntry(channel, unsent.removeFirst());
             }
         }
+    }
+
+    private void sendEntry(ClusterAccess.OutboundChannel destination, OutboxEntry entry) {
+        sentSequence++;
+        destination.send(((Effect.Send) entry.effect()).body());
     }
 
     private void openChannel() {

@@ -76,6 +76,9 @@ public final class ShardState {
     /** Looks up the first {@code count} of {@code mailboxIds}, faster than one at a time. */
     void findMailboxes(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
         mailboxes.getAll(mailboxIds, count, results);
+        if (openSnapshot != null) {
+            openSnapshot.prefetchUncaptured(results, count);
+        }
     }
 
     /** Every command obtains its mailbox here, so that an open snapshot can capture the mailbox before it changes. */

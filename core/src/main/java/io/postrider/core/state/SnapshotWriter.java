@@ -94,7 +94,18 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
         @Nullable Mailbox[] mailboxes = new Mailbox[count];
         state.findMailboxes(
                 Arrays.copyOfRange(mailboxIds, nextMailboxIndex, nextMailboxIndex + count), count, mailboxes);
-        prefetcher.prefetchForSnapshot(mailboxes, count);
+    }
+
+    void prefetchUncaptured(@Nullable Mailbox[] mailboxes, int count) {
+        @Nullable Mailbox[] uncaptured = new Mailbox[count];
+        int uncapturedCount = 0;
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            if (mailbox != null && mailbox.snapshotNumber != state.snapshotNumber) {
+                uncaptured[uncapturedCount++] = mailbox;
+            }
+        }
+        prefetcher.prefetchForSnapshot(uncaptured, uncapturedCount);
     }
 
     void captureMailbox(Mailbox mailbox) {
