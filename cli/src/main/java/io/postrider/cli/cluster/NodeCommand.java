@@ -95,7 +95,8 @@ public final class NodeCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--cluster or POSTRIDER_CLUSTER is required");
         }
         ClusterFile cluster = ClusterFile.read(clusterFile).withRole(Role.NODE);
-        MachineShare share = MachineShare.divideMachine(Runtime.getRuntime().availableProcessors(), nodeCount);
+        MachineShare share = MachineShare.divideMachine(Runtime.getRuntime().availableProcessors(), nodeCount)
+                .asDeployed();
         List<Process> processes = new CopyOnWriteArrayList<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopProcesses(processes))));

@@ -25,7 +25,8 @@ public final class SandboxPool implements AutoCloseable {
      * Calls and loop iterations after which a function is compiled. Starting the compiler costs seconds of CPU time and
      * saves about a microsecond per run, so a small node waits longer. See journal/handler-speed.md.
      */
-    static final int COMPILATION_THRESHOLD = HAS_SPARE_CORES ? 50_000 : 1_000_000;
+    static final int COMPILATION_THRESHOLD =
+            Integer.getInteger("postrider.compilationThreshold", HAS_SPARE_CORES ? 50_000 : 1_000_000);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SandboxPool.class);
     private static final int MAX_IDLE_CONTEXTS = 4;

@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** The cores and memory that one node may use, from which its JVM options and thread counts follow. */
-public record MachineShare(double coreCount, long memoryBytes) {
+/**
+ * The cores and memory that one node may use, from which its JVM options and thread counts follow.
+ *
+ * @param isDeployed whether sustained throughput matters more than the first minute, unlike in a local cluster
+ */
+public record MachineShare(double coreCount, long memoryBytes, boolean isDeployed) {
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 12 << 10;
     /** Up to this heap size a full collection by one thread is shorter than an election timeout. */
@@ -32,6 +36,32 @@ public record MachineShare(double coreCount, long memoryBytes) {
      */
     private static final List<String> SHARED_CORE_OPTIONS = List.of(
             "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
+
+    /**
+     * For deployed nodes that have a third of a core or more, but less than one. C2 triples the speed of the JavaScript
+     * interpreter, and these limits make it cheap to run. Starting Graal would cost more. See journal/scale-machines.md.
+     */
+    private static final List<String> DEPLOYED_SHARED_CORE_OPTIONS = List.of(
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=20",
+            "-XX:Tier3MinInvocationThreshold=10",
+            "-XX:Tier3CompileThreshold=200",
+            "-XX:FreqInlineSize=50",
+            "-XX:InlineSmallCode=500",
+            "-XX:MaxInlineLevel=6",
+            "-XX:LoopOptsCount=5",
+            "-XX:LoopUnrollLimit=0",
+            "-Dpostrider.compilationThreshold=50000000",
+            "-Xmn40m",
+            "-XX:MaxTenuringThreshold=1");
+
+    public MachineShare(double coreCount, long memoryBytes) {
+        this(coreCount, memoryBytes, false);
+    }
+
+    public MachineShare asDeployed() {
+        return new MachineShare(coreCount, memoryBytes, true);
+    }
 
     /** Divides {@code coreCount} cores and this machine's memory, or its container's, among {@code nodeCount} nodes. */
     public static MachineShare divideMachine(int coreCount, int nodeCount) {
@@ -84,7 +114,7 @@ public record MachineShare(double coreCount, long memoryBytes) {
                     processorCount == 1 && heapMib <= MAX_SERIAL_HEAP_MIB ? List.of("-XX:+UseSerialGC") : G1_OPTIONS);
         }
         if (coreCount < 1) {
-            options.addAll(SHARED_CORE_OPTIONS);
+            options.addAll(isDeployed && coreCount >= 1.0 / 3 ? DEPLOYED_SHARED_CORE_OPTIONS : SHARED_CORE_OPTIONS);
         }
         options.addAll(overrides);
         return options;

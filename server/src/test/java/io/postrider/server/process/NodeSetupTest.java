@@ -35,6 +35,11 @@ class NodeSetupTest {
         assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of())).contains("-Xmx768m", "-XX:+UseSerialGC");
         assertThat(MachineShare.divideMachine(1, 2).createJvmOptions(List.of()))
                 .contains("-XX:ActiveProcessorCount=1", "-XX:TieredStopAtLevel=1");
+        assertThat(MachineShare.divideMachine(1, 2).asDeployed().createJvmOptions(List.of()))
+                .contains("-XX:MaxInlineLevel=6")
+                .doesNotContain("-XX:TieredStopAtLevel=1");
+        assertThat(MachineShare.divideMachine(1, 4).asDeployed().createJvmOptions(List.of()))
+                .contains("-XX:TieredStopAtLevel=1");
         assertThat(MachineShare.divideMachine(2, 2).createJvmOptions(List.of()))
                 .doesNotContain("-XX:TieredStopAtLevel=1");
         assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of())).contains("-Xmx3072m", "-XX:+UseG1GC");
