@@ -45,9 +45,15 @@ public final class MailboxWriter {
         writeChannels(mailbox.channels.asList());
     }
 
-    /** Writes the parts that occur once. */
+    /** Writes the parts whose changes are not tracked. */
     public void writeRemainder(Mailbox mailbox) {
         writeList(mailbox.requests.getEntries(), _ -> 64, MailboxPart.Requests::new);
+        writeOutbox(mailbox);
+        writeDiagnostics(mailbox);
+    }
+
+    /** Writes parts that replace any earlier copy of the outbox. */
+    public void writeOutbox(Mailbox mailbox) {
         Outbox outbox = mailbox.outbox;
         if (outbox != null) {
             List<Route.Image> routes = new ArrayList<>();
@@ -59,6 +65,9 @@ public final class MailboxWriter {
             output.accept(new MailboxPart.OutboxRoutes(outbox.getCounters(), routes));
             writeList(entries, OutboxEntry::getByteCount, MailboxPart.OutboxEntries::new);
         }
+    }
+
+    private void writeDiagnostics(Mailbox mailbox) {
         Diagnostics diagnostics = mailbox.diagnostics;
         if (diagnostics != null) {
             output.accept(new MailboxPart.Log(diagnostics.getCounters(), List.copyOf(diagnostics.getLogLines())));

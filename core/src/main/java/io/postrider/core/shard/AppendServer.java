@@ -33,7 +33,7 @@ final class AppendServer {
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
-    private final ArrivalServer arrivals;
+
     private final ShardReporter reporter;
     private final DeferredTask admission;
     // Outboxes do not wait for the handlers, so work that the cluster has accepted drains first.
@@ -43,16 +43,11 @@ final class AppendServer {
 
     private record Batch(Slice runs, Consumer<Response> responder) {}
 
-    AppendServer(
-            Leadership leadership,
-            HandlerScheduler scheduler,
-            MoveDriver moves,
-            ArrivalServer arrivals,
-            ShardReporter reporter) {
+    AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
-        this.arrivals = arrivals;
+
         this.reporter = reporter;
         admission = new DeferredTask(leadership, 1, this::admitBatches);
     }
@@ -62,7 +57,7 @@ final class AppendServer {
         if (failure != null) {
             responder.accept(failure);
         } else {
-            arrivals.awaitArrival(runs, () -> enqueueBatch(runs, role, responder));
+            moves.admitOrHold(runs, () -> enqueueBatch(runs, role, responder));
         }
     }
 

@@ -4,7 +4,6 @@ import io.postrider.core.policy.PolicyService;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Reservation;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -27,19 +26,14 @@ final class ArrivalServer {
     private static final long SPACE_CHECK_DELAY_MS = 1000;
 
     private final Leadership leadership;
-    private final HandlerScheduler scheduler;
+    private final MoveDriver moves;
     private final DeferredTask audit;
     private final Set<Long> queriedReservationIds = new HashSet<>();
-    private final EarlyAppendQueue earlyAppends;
-    /** The mailboxes whose last chunk is proposed, so that it precedes any batch that is admitted now. */
-    private final Set<Long> arrivingMailboxIds = new HashSet<>();
-
     private long highestAuditedId;
 
-    ArrivalServer(Leadership leadership, HandlerScheduler scheduler) {
+    ArrivalServer(Leadership leadership, MoveDriver moves) {
         this.leadership = leadership;
-        this.scheduler = scheduler;
-        earlyAppends = new EarlyAppendQueue(leadership);
+        this.moves = moves;
         audit = new DeferredTask(leadership, AUDIT_INTERVAL_MS, this::auditReservations);
         audit.request();
     }
@@ -83,24 +77,14 @@ final class ArrivalServer {
 
     void onChunk(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
         if (chunk.last()) {
-            arrivingMailboxIds.add(chunk.mailboxId());
+            moves.arrivingMailboxIds.add(chunk.mailboxId());
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), response -> {
-                arrivingMailboxIds.remove(chunk.mailboxId());
+                moves.arrivingMailboxIds.remove(chunk.mailboxId());
                 responder.accept(response);
             });
-            earlyAppends.releaseBatches(chunk.mailboxId());
+            moves.heldAppends.releaseBatches(chunk.mailboxId());
         } else if (!refuseIfDiskFull(responder)) {
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
-        }
-    }
-
-    /** Runs {@code admission} at once, unless all of the validated {@code runs} are for a mailbox that is about to arrive. */
-    void awaitArrival(Slice runs, Runnable admission) {
-        long mailboxId = leadership.state.reservations.isEmpty() ? 0 : EarlyAppendQueue.findOnlyMailboxId(runs);
-        if (leadership.state.reservations.containsKey(mailboxId) && !arrivingMailboxIds.contains(mailboxId)) {
-            earlyAppends.holdBatch(mailboxId, runs.length(), admission);
-        } else {
-            admission.run();
         }
     }
 
@@ -109,7 +93,7 @@ final class ArrivalServer {
         if (failure != null) {
             responder.accept(failure);
         } else {
-            ArrivalWarmUp.start(leadership, scheduler, request, () -> reserve(request, responder));
+            ArrivalWarmUp.start(leadership, moves.scheduler, request, () -> reserve(request, responder));
         }
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class MailboxTransfer {
     private static final int MAX_CHUNKS_IN_FLIGHT = 6;
     private static final long RETRY_DELAY_MS = 100;
+    private static final long MAX_PRE_COPIED_OUTBOX_BYTES = 2 << 20;
 
     private final Leadership leadership;
     private final Mailbox mailbox;
@@ -67,7 +68,7 @@ final class MailboxTransfer {
 
     long estimateRemainingBytes() {
         if (mailbox.changeTracker == null) {
-            return MailboxWriter.estimateBulkBytes(mailbox);
+            return MailboxWriter.estimateBulkBytes(mailbox) + mailbox.getUndeliveredBytes();
         }
         Inbox inbox = mailbox.inbox;
         long eventCount = inbox.getNextOffset() - Math.max(copiedOffset, inbox.getFirstOffset());
@@ -77,7 +78,11 @@ final class MailboxTransfer {
 
     /** Copies the current state of the mailbox, which keeps serving. */
     void copyRound(Runnable onCopied, Consumer<Failure> onFailure) {
-        captureChanges();
+        MailboxWriter writer = captureChanges();
+        if (nextChunkIndex == 0 && mailbox.getUndeliveredBytes() <= MAX_PRE_COPIED_OUTBOX_BYTES) {
+            // The remainder replaces this copy, which only widens the connection's TCP window to fit it.
+            writer.writeOutbox(mailbox);
+        }
         onRefused = onFailure;
         startRound(onCopied);
     }

@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class MoveDriver {
     /** Mailboxes whose senders are refused until the copy has caught up. */
     final Set<Long> throttledMailboxIds = new HashSet<>();
+    /** The mailboxes whose last chunk is proposed here, so that it precedes any batch that is admitted now. */
+    final Set<Long> arrivingMailboxIds = new HashSet<>();
+
+    final HandlerScheduler scheduler;
+    final HeldAppendQueue heldAppends;
 
     private final Leadership leadership;
-    private final HandlerScheduler scheduler;
     private final CleanupDriver cleanup;
     private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
@@ -32,6 +36,22 @@ final class MoveDriver {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.cleanup = cleanup;
+        heldAppends = new HeldAppendQueue(leadership);
+    }
+
+    /** Runs {@code admission} at once, unless all of the validated {@code runs} are for a mailbox that is about to depart or arrive. */
+    void admitOrHold(Slice runs, Runnable admission) {
+        long mailboxId = servedMoves.isEmpty() && leadership.state.reservations.isEmpty()
+                ? 0
+                : HeldAppendQueue.findOnlyMailboxId(runs);
+        OutgoingMove move = servedMoves.get(mailboxId);
+        if (move != null
+                ? move.isDraining()
+                : leadership.state.reservations.containsKey(mailboxId) && !arrivingMailboxIds.contains(mailboxId)) {
+            heldAppends.holdBatch(mailboxId, runs.length(), admission);
+        } else {
+            admission.run();
+        }
     }
 
     @Nullable
@@ -70,7 +90,7 @@ final class MoveDriver {
             if (!mailbox.moves.isEmpty()) {
                 OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
                 servedMoves.put(mailbox.id, next);
-                next.start(scheduler);
+                next.start();
             }
         }
     }

@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.DataRequest;
@@ -32,6 +33,12 @@ final class OutgoingMove {
     /** Fits TCP's initial window. A larger mailbox gets a round, which widens the window before the pause. */
     private static final int MAX_BYTES_WITHOUT_ROUND = 12 << 10;
 
+    /** A round that takes this long indicates a slow link, on which the remainder would lengthen the pause. */
+    private static final long SLOW_ROUND_MS = 50;
+
+    private static final long MAX_DRAIN_MS = 50;
+    private static final long MAX_DRAINED_BYTES = 4 << 20;
+
     final Mailbox mailbox;
     final long moveId;
     final int destinationShardId;
@@ -48,6 +55,9 @@ final class OutgoingMove {
     private @Nullable MailboxTransfer transfer;
     private long reservationId;
     private int roundCount;
+    private long roundStartMs;
+    private boolean areAppendsApplied;
+    private @Nullable Cancellable drainTimer;
 
     /** The progress of the move. */
     enum Phase {
@@ -78,13 +88,13 @@ final class OutgoingMove {
         return leadership.getMonotonicMs() - getLastProgressMs();
     }
 
-    void start(HandlerScheduler scheduler) {
+    void start() {
         List<GroupSpec> groups = new ArrayList<>();
         for (Group group : mailbox.groups) {
             groups.add(group.getLatestDefinition().toSpec());
             // Without this wait, frequent moves could discard every run of a slow handler.
             awaitedCursors.put(group.id, group.getStartedOffset());
-            scheduler.requestCommit(group, group.getStartedOffset());
+            driver.scheduler.requestCommit(group, group.getStartedOffset());
         }
         reservation = leadership.callShard(
                 destinationShardId,
@@ -110,6 +120,10 @@ final class OutgoingMove {
         if (phase != Phase.COPYING || transfer == null || transfer.isBusy()) {
             return;
         }
+        if (drainTimer != null) {
+            departIfDrained();
+            return;
+        }
         int chunkBytes = leadership.context.settings().chunkBytes();
         boolean isRemainderSmall = transfer.estimateRemainingBytes()
                 <= (roundCount == 0 ? Math.min(chunkBytes, MAX_BYTES_WITHOUT_ROUND) : 4L * chunkBytes);
@@ -117,10 +131,54 @@ final class OutgoingMove {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
+            roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
         } else if (haveRunningHandlersCommitted()) {
-            phase = Phase.DEPARTING;
-            leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId));
+            if (roundCount > 0
+                    && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS
+                    && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
+                startDraining();
+            } else {
+                proposeDeparture();
+            }
+        }
+    }
+
+    /** Returns whether new messages should wait for the departure, while the handlers consume the accepted ones. */
+    boolean isDraining() {
+        return drainTimer != null;
+    }
+
+    private void startDraining() {
+        drainTimer = leadership.schedule(MAX_DRAIN_MS, this::proposeDeparture);
+        // The empty batch applies after all batches that are already proposed.
+        leadership.propose(new Command.AppendRuns(Slice.EMPTY), 0, _ -> {
+            areAppendsApplied = true;
+            leadership.execute(this::advance);
+        });
+    }
+
+    private void departIfDrained() {
+        if (areAppendsApplied && mailbox.inbox.getByteCount() <= MAX_BYTES_WITHOUT_ROUND / 2) {
+            proposeDeparture();
+            return;
+        }
+        for (Group group : mailbox.groups) {
+            driver.scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
+        }
+    }
+
+    private void proposeDeparture() {
+        phase = Phase.DEPARTING;
+        leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId));
+        stopDraining();
+    }
+
+    private void stopDraining() {
+        if (drainTimer != null) {
+            drainTimer.cancel();
+            drainTimer = null;
+            driver.heldAppends.releaseBatches(mailbox.id);
         }
     }
 
@@ -135,6 +193,7 @@ final class OutgoingMove {
 
     void cancel() {
         phase = Phase.ABORTING;
+        stopDraining();
         reservation.cancel();
         stallCheck.cancel();
         if (transfer != null) {

@@ -39,9 +39,9 @@ final class ShardLeader implements ShardListener {
         outboxes = new OutboxDriver(leadership);
         cleanup = new CleanupDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, cleanup);
-        arrivals = new ArrivalServer(leadership, scheduler);
+        arrivals = new ArrivalServer(leadership, moves);
         reporter = new ShardReporter(leadership, moves);
-        appends = new AppendServer(leadership, scheduler, moves, arrivals, reporter);
+        appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
         ShardState state = leadership.state;
         state.getMailboxes().forEach(this::onMailboxAdded);

@@ -57,7 +57,8 @@ final class AppendBatch {
         boolean retransmitted = Objects.requireNonNull(call).isRetransmitted();
         Int2ObjectOpenHashMap<DataResponse.RunRefusal> refusals = new Int2ObjectOpenHashMap<>(0);
         if (response instanceof DataResponse.Appended appended) {
-            appended.destinationShardIds().forEach(context.shards::connectToShard);
+            appended.destinationShardIds()
+                    .forEach(shardId -> context.getShardSender(shardId).prepareForArrival());
             appended.refusals().forEach(refusal -> refusals.put(refusal.runIndex(), refusal));
         }
         for (int index = 0; index < runs.size(); index++) {

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class ShardSender {
     static final int FULL_BATCH_BYTES = 256 << 10;
     private static final int MAX_RUN_BYTES = 64 << 10;
+    private static final int INITIAL_BATCH_BYTES = 12 << 10;
+    /** TCP's least retransmission timeout, after which an idle connection starts slowly again. */
+    private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
     private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 8;
     private static final int BATCHES_PER_ROUND_TRIP = 4;
@@ -43,6 +47,7 @@ final class ShardSender {
     /** An estimate, since a queued channel may have moved or failed. */
     private long readyBytes;
 
+    private int fullBatchBytes = FULL_BATCH_BYTES;
     private int bytesInFlight;
     private int lastMessageCount;
     private int lastRunCount;
@@ -67,8 +72,16 @@ final class ShardSender {
 
     void addReadyBytes(int byteCount) {
         readyBytes += byteCount;
-        if (readyBytes >= FULL_BATCH_BYTES) {
+        if (readyBytes >= fullBatchBytes) {
             scheduleFlush();
+        }
+    }
+
+    /** Connects ahead of a mailbox's arrival. Batches start small, so that the first ones fit the window of an idle connection. */
+    void prepareForArrival() {
+        context.shards.connectToShard(shardId);
+        if (lastMessageCount == 0 || context.loop.getNanoTime() - lastBatchAtNs > IDLE_NS) {
+            fullBatchBytes = INITIAL_BATCH_BYTES;
         }
     }
 
@@ -103,7 +116,7 @@ final class ShardSender {
 
     private void sendDueBatches() {
         while (!readyChannels.isEmpty() && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
-            if (!urgent && readyBytes < FULL_BATCH_BYTES) {
+            if (!urgent && readyBytes < fullBatchBytes) {
                 if (bytesByBatch.size() >= MAX_PARTIAL_BATCHES_IN_FLIGHT) {
                     return;
                 }
@@ -149,13 +162,13 @@ final class ShardSender {
         ByteWriter writer = context.resetBatchWriter();
         AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
         int messageCount = 0;
-        for (int index = 0; !readyChannels.isEmpty() && writer.getSize() < FULL_BATCH_BYTES; index++) {
+        for (int index = 0; !readyChannels.isEmpty() && writer.getSize() < fullBatchBytes; index++) {
             if (index % SendContext.PREFETCH_COUNT == 0) {
                 prefetchChannels();
             }
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
-                messageCount += channel.writeRun(writer, batch, MAX_RUN_BYTES);
+                messageCount += channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, fullBatchBytes));
             }
         }
         urgent = false;
@@ -178,6 +191,7 @@ final class ShardSender {
             long roundTripNs =
                     Math.min(context.loop.getNanoTime() - sentAtNs, BATCHES_PER_ROUND_TRIP * MAX_INTERVAL_NS);
             smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / 8;
+            fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);
             releaseBatch(batch);
             batch.deliverResponse(context, response);
         }));

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.TestInstance;
 /** Bursts in which every node, or many clients, need the few nodes that the whole cluster shares. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FanInTest {
-    private static final int NODE_COUNT = 100;
+    private static final int CLUSTER_SIZE = 100;
     private static final int FIRST_RELAY_SHARD = 32;
 
     private final ClusterFixture fixture = new ClusterFixture(1, 2, 1);
@@ -37,7 +37,7 @@ class FanInTest {
 
     @BeforeAll
     void startCluster() {
-        IntStream.range(0, NODE_COUNT / 10).forEach(index -> fixture.addSite("site-" + index, 5));
+        IntStream.range(0, CLUSTER_SIZE / 10).forEach(index -> fixture.addSite("site-" + index, 5));
         fixture.setSeeds(cluster.getMachines().subList(0, 3));
         cluster.startMachines();
         fixture.waitUntilSettled();
@@ -46,7 +46,7 @@ class FanInTest {
     @Test
     void massDeletionReachesTheDirectoryThroughRelaysAndSurvivesTheirLoss() {
         createMailboxes();
-        assertThat(deleteMailboxesAndListCallers()).hasSize(NODE_COUNT / FIRST_RELAY_SHARD);
+        assertThat(deleteMailboxesAndListCallers()).hasSize(CLUSTER_SIZE / FIRST_RELAY_SHARD);
 
         createMailboxes();
         SimulatedNetwork.FrameFilter outage = (source, _, type, frame, _) -> type != FrameType.REQUEST
@@ -54,7 +54,7 @@ class FanInTest {
                 || RequestFrame.CODEC.decode(frame).shardId() != FIRST_RELAY_SHARD;
         cluster.getNetwork().addFilter(outage);
         long durationMs = fixture.measureSimulatedMs(
-                () -> assertThat(deleteMailboxesAndListCallers()).hasSizeBetween(10, NODE_COUNT / 2));
+                () -> assertThat(deleteMailboxesAndListCallers()).hasSizeBetween(10, CLUSTER_SIZE / 2));
         cluster.getNetwork().removeFilter(outage);
         assertThat(durationMs).isLessThan(5000);
     }
@@ -79,7 +79,7 @@ class FanInTest {
                         .thenApply(TopologySnapshot::getNodeCount))
                 .toList();
         long durationMs = fixture.measureSimulatedMs(
-                () -> assertThat(nodeCounts).map(fixture::await).containsOnly(NODE_COUNT));
+                () -> assertThat(nodeCounts).map(fixture::await).containsOnly(CLUSTER_SIZE));
         cluster.getNetwork().removeFilter(counter);
 
         assertThat(durationMs).isLessThan(300);
@@ -88,7 +88,7 @@ class FanInTest {
 
     private void createMailboxes() {
         fixture.await(fixture.getOperator()
-                .createMailboxes(IntStream.range(0, 10 * NODE_COUNT)
+                .createMailboxes(IntStream.range(0, 10 * CLUSTER_SIZE)
                         .mapToObj(index -> new MailboxSpec("rig/" + index, Target.ANY, List.of(), null))
                         .toList()));
         // Nodes fetch the topology within 5 s of their first mailbox.

@@ -122,6 +122,26 @@ class MoveFaultsTest {
     }
 
     @Test
+    void busyMailboxIsDrainedBeforeItDepartsOverASlowLink() {
+        List<Long> eventCountsAtDeparture = new ArrayList<>();
+        CompletableFuture<Void> _ =
+                scenario.runAtStep("Depart", () -> eventCountsAtDeparture.add(mailbox.state.inbox.getEventCount()));
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk) {
+                scenario.scheduler.scheduleMicros(80_000, delivery);
+                return false;
+            }
+            return true;
+        });
+        enlargeBriefcase();
+        scenario.startTraffic(stream, 100);
+        scenario.scheduler.runFor(20);
+        scenario.moveMailbox(MAILBOX, destination);
+        assertThat(eventCountsAtDeparture).containsExactly(0L);
+    }
+
+    @Test
     void newRouteDoesNotOvertakeDelayedOldRoute() {
         List<Runnable> delayedFrames = new ArrayList<>();
         long sourceNodeId = source.getNodes().getFirst().getInfo().id();

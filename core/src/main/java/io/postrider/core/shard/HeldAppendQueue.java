@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds batches that reach the destination of a move before their mailbox does. Refusing them would cost the sender two
+ * Holds a mailbox's batches until its departure or arrival is proposed. Refusing them earlier would cost the sender more
  * round trips. A batch that also has messages for another mailbox is never held.
  */
-final class EarlyAppendQueue {
+final class HeldAppendQueue {
     private static final long MAX_HOLD_MS = 200;
     private static final long MAX_HELD_BYTES = 8 << 20;
 
@@ -22,7 +22,7 @@ final class EarlyAppendQueue {
 
     private record Hold(List<Runnable> admissions, Cancellable timer) {}
 
-    EarlyAppendQueue(Leadership leadership) {
+    HeldAppendQueue(Leadership leadership) {
         this.leadership = leadership;
     }
 
