@@ -24,6 +24,10 @@ final class HeapMeter {
             .map(MemoryPoolMXBean::getName)
             .toList();
 
+    private static final List<MemoryPoolMXBean> OLD_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getName().equals("G1 Old Gen"))
+            .toList();
+
     private static CollectionResult cachedResult = new CollectionResult(0, 0);
     private static long cachedCollectionCount = -1;
 
@@ -40,6 +44,12 @@ final class HeapMeter {
     /** Returns the current usage, garbage included. */
     static long getUsedBytes() {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
+    /**
+     * Returns the usage of G1's old generation, which only large arrays raise between collections, or 0 without G1. */
+    static long getOldGenerationBytes() {
+        return OLD_POOLS.isEmpty() ? 0 : OLD_POOLS.getFirst().getUsage().getUsed();
     }
 
     /** Reading the statistics is slow, so the result is cached until the next collection. */

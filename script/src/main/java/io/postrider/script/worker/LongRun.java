@@ -27,8 +27,9 @@ final class LongRun {
     private final long startAllocatedBytes;
     // Anything allocated before the run may survive the next collection, so the baseline includes it.
     private long minUsedBytes = HeapMeter.getUsedBytes();
-    private final long startRetainedBytes = HeapMeter.readLastCollection().usedBytes();
-    private long minRetainedBytes = startRetainedBytes;
+    private HeapMeter.CollectionResult lastCollection = HeapMeter.readLastCollection();
+    private long minRetainedBytes = lastCollection.usedBytes();
+    private long retainedBytes = Math.min(minUsedBytes, minRetainedBytes);
     private long lastCpuNs;
     private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
     private long allocatedBytes;
@@ -44,6 +45,13 @@ final class LongRun {
         threadId = monitor.getThread().threadId();
         lastCpuNs = THREADS.getThreadCpuTime(threadId);
         startAllocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
+    }
+
+    /** Loads the management classes, so that the first long run does not hold up other groups or fill the heap meanwhile. */
+    static void loadClasses() {
+        var _ = THREADS.getCurrentThreadAllocatedBytes();
+        var _ = HeapMeter.getOldGenerationBytes();
+        var _ = HeapMeter.readLastCollection();
     }
 
     /** Accounts for one tick, and stops the run if it exceeds a limit. */
@@ -100,18 +108,34 @@ final class LongRun {
         if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {
             return null;
         }
-        HeapMeter.CollectionResult collection = HeapMeter.readLastCollection();
-        if (collection.usedBytes() != startRetainedBytes) {
-            minRetainedBytes = Math.min(minRetainedBytes, collection.usedBytes());
-            minUsedBytes = Math.min(minUsedBytes, collection.usedBytes());
+        measureHeap();
+        // During a concurrent cycle, G1 starts no collection for large arrays until they have exhausted the heap.
+        if (HeapMeter.getOldGenerationBytes()
+                > Math.max(HeapMeter.MAX_HEAP_BYTES / 2, retainedBytes + HeapMeter.MAX_HEAP_BYTES / 8)) {
+            setPaused(true);
+            System.gc();
+            measureHeap();
         }
-        long retainedBytes =
-                collection.estimateRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
         growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
         return growthBytes <= limitBytes
                 ? null
                 : "run is out of memory: it retained " + (growthBytes >> 20)
                         + " MiB; the limit for one run on this node is " + (limitBytes >> 20) + " MiB";
+    }
+
+    private void measureHeap() {
+        HeapMeter.CollectionResult collection = HeapMeter.readLastCollection();
+        if (!collection.equals(lastCollection)) {
+            lastCollection = collection;
+            minRetainedBytes = Math.min(minRetainedBytes, collection.usedBytes());
+            minUsedBytes = Math.min(minUsedBytes, collection.usedBytes());
+            retainedBytes =
+                    collection.estimateRetainedBytes(allocatedBytes / (1 + TimeUnit.NANOSECONDS.toMillis(elapsedNs)));
+        }
+        // A concurrent cycle can free earlier garbage without a collection that reports it.
+        long usedBytes = HeapMeter.getUsedBytes();
+        minUsedBytes = Math.min(minUsedBytes, usedBytes);
+        retainedBytes = Math.min(retainedBytes, usedBytes);
     }
 
     private boolean isBlocked() {

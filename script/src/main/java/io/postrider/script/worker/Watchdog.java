@@ -73,8 +73,7 @@ public final class Watchdog implements AutoCloseable {
     }
 
     private void runTicks() {
-        // Loads the management classes now, and not while the first long run holds up other groups.
-        HeapMeter.readLastCollection();
+        LongRun.loadClasses();
         while (!closed || !threads.isEmpty()) {
             try {
                 runTick();
