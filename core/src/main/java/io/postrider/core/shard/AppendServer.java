@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.Command;
@@ -150,13 +151,17 @@ final class AppendServer {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             Reason reason = findReason.apply(mailboxId);
+            Mailbox mailbox = leadership.state.findMailbox(mailboxId);
             if (reason == null) {
                 admitted.writeRaw(array, position, runEnd - position);
                 admittedIndexes.add(runIndex);
-            } else if (leadership.state.findMailbox(mailboxId) == null) {
+            } else if (mailbox == null) {
                 refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {
-                refusals.add(new RunRefusal(runIndex, reason, 0, null));
+                // Applied state is committed, so this acknowledges a retransmission of saved messages.
+                Channel channel =
+                        mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
+                refusals.add(new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));
             }
             position = runEnd;
         }

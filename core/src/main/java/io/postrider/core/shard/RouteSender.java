@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the channel of a route, or sends its entries on the committed channel. Any change of channel replaces it. */
 final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Longer than a destination needs to commit its runs, which frees its backlog. */
+    private static final long MIN_REPORTED_REFUSAL_MS = 4000;
+
     private final Leadership leadership;
     private final OutboxDriver driver;
     private final Mailbox mailbox;
@@ -33,7 +38,7 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     private long acknowledgedSequence;
     private boolean confirmationRequested;
     private boolean blocked;
-    private boolean refused;
+    private long firstRefusalMs = NEVER;
     private int openRetryCount;
     private boolean stopped;
 
@@ -63,14 +68,15 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         }
     }
 
-    /** Returns whether the destination's backlog was full, and has accepted nothing since. */
+    /** Returns whether the destination's backlog is full, and has accepted nothing for several seconds. */
     boolean isRefused() {
-        return refused;
+        return !route.entries.isEmpty() && firstRefusalMs < leadership.getMonotonicMs() - MIN_REPORTED_REFUSAL_MS;
     }
 
     @Override
     public void onStalled(Failure reason) {
-        refused = reason.code() == ErrorCode.BACKLOG_FULL;
+        firstRefusalMs =
+                reason.code() == ErrorCode.BACKLOG_FULL ? Math.min(firstRefusalMs, leadership.getMonotonicMs()) : NEVER;
     }
 
     void unblock() {
@@ -95,7 +101,7 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     public void onAcknowledged(long sequence) {
         // After a failover, the destination can be ahead of what this sender has sent.
         acknowledgedSequence = Math.min(sequence, sentSequence);
-        refused = false;
+        firstRefusalMs = NEVER;
         if (!confirmationRequested) {
             confirmationRequested = true;
             driver.requestConfirmation(this);

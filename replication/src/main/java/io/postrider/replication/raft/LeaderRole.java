@@ -79,8 +79,7 @@ final class LeaderRole {
     }
 
     long allocateSequence(boolean isDeferrable) {
-        lastSequence = Math.max(lastSequence + 1, getElapsedMicros());
-        lastSequence += FollowerRole.isDeferrable(lastSequence) == isDeferrable ? 0 : 1;
+        lastSequence = FollowerRole.markSequence(Math.max(lastSequence + 1, getElapsedMicros()), isDeferrable);
         return lastSequence;
     }
 

@@ -71,6 +71,10 @@ final class CallTracker {
         boolean isJustified = switch (code) {
             case MAILBOX_NOT_FOUND, NO_MATCH -> expected == null || expected.isDeletionStarted();
             case INVALID_ARGUMENT -> String.valueOf(error.getMessage()).contains(RandomHandlers.COMPILE_ERROR);
+            case LIMIT_EXCEEDED ->
+                expectedCodes.contains(code)
+                        || (String.valueOf(error.getMessage()).contains("MiB of live data")
+                                && checked.cluster().getCoverage().getCount(RandomFaults.HEAP_SHORTAGE) > 0);
             case VETOED -> checked.cluster().getHandlers().hasVetoed();
             default -> code.isRetryable() || expectedCodes.contains(code);
         };

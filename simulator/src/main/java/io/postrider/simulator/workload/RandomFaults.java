@@ -1,5 +1,6 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.RecoveryMode;
@@ -23,12 +24,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Injects faults within the fault model: any number of machines may crash, pause or be cut off, but only one at a time
  * may lose data that it had synced, and the next only after the cluster has three current replicas again.
  */
 public final class RandomFaults implements ClusterObserver {
+
+    static final String HEAP_SHORTAGE = "heap shortage";
 
     private static final int MAX_MACHINE_COUNT = 8;
     private static final long OPERATOR_DELAY_MS = 5000;
@@ -87,6 +91,7 @@ public final class RandomFaults implements ClusterObserver {
                         () -> machine.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS),
                         () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
         addFault("full disk", 2, this::fillDisk);
+        addFault("full heap", 2, machine -> fillHeap(scheduler.drawElement(machine.getNodes())));
         addFault("new machine", 1, _ -> addMachine());
         addFault("drain", 1, this::replaceMachine);
         addFault("drain of a node", 3, this::drainSecondNode);
@@ -160,6 +165,23 @@ public final class RandomFaults implements ClusterObserver {
 
     private void addFault(String name, int weight, Consumer<SimulatedMachine> fault) {
         faults.addOptionalAction(name, weight, () -> fault.accept(target));
+    }
+
+    /** Acts as other mailboxes that use up each part of the node's heap budget. */
+    private void fillHeap(SimulatedNode node) {
+        HeapBudget budget = node.getPages().getHeapBudget();
+        long heapBytes = cluster.getSpec().heapBytes();
+        LongConsumer addUsedBytes = byteCount -> {
+            node.setLiveHeapBytes(Math.max(0, byteCount));
+            budget.backlogs.addUsedBytes(byteCount);
+            budget.outboxes.addUsedBytes(byteCount);
+            for (long size = byteCount; size > 0; ) {
+                size = budget.reserveSpace(0, size) == null ? size : size / 2;
+            }
+        };
+        cluster.getCoverage().count(HEAP_SHORTAGE);
+        addUsedBytes.accept(heapBytes);
+        scheduler.scheduleMs(scheduler.drawLogUniform(20, maxDurationMs), () -> addUsedBytes.accept(-heapBytes));
     }
 
     private void addDataLoss(String name, int weight, Consumer<SimulatedMachine> fault) {

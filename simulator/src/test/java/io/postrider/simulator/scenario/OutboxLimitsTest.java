@@ -70,7 +70,7 @@ class OutboxLimitsTest {
             }
         });
         scenario.openStream("rig");
-        scenario.scheduler.runFor(5000);
+        scenario.scheduler.runFor(8000);
         assertThat(cluster.await(scenario.operator.getStatus()).reasons().getFirst())
                 .startsWith("the cycle of sends 'alerts' -> 'rig' -> 'alerts' is stalled");
 
