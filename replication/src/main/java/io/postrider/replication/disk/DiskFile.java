@@ -12,6 +12,11 @@ public interface DiskFile extends Closeable {
     /** Returns {@code length} bytes, or fewer if the file ends first. */
     byte[] read(long position, int length) throws IOException;
 
+    /** Like {@link #read}, but tells the system not to read ahead. */
+    default byte[] readUncached(long position, int length) throws IOException {
+        return read(position, length);
+    }
+
     /**
      * Writes the concatenation of {@code parts}, and extends the file if needed.
      *

@@ -41,7 +41,7 @@ final class LocalFile implements DiskFile {
                     .getField("DIRECT")
                     .get(null);
             return BLOCK_BYTES % fileStore.getBlockSize() == 0
-                    ? FileChannel.open(path, StandardOpenOption.WRITE, direct)
+                    ? FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, direct)
                     : channel;
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
             // The file system has no direct I/O.
@@ -68,6 +68,20 @@ final class LocalFile implements DiskFile {
             buffer.get(0, bytes, offset, count);
             offset += count;
         }
+        return bytes;
+    }
+
+    @Override
+    public byte[] readUncached(long position, int length) throws IOException {
+        int offset = (int) (position % BLOCK_BYTES);
+        long alignedLength = Math.ceilDiv((long) offset + length, BLOCK_BYTES) * BLOCK_BYTES;
+        ByteBuffer buffer = BUFFERS.get().clear();
+        if (alignedLength > buffer.capacity()
+                || directChannel.read(buffer.limit((int) alignedLength), position - offset) < offset + length) {
+            return read(position, length);
+        }
+        byte[] bytes = new byte[length];
+        buffer.get(offset, bytes);
         return bytes;
     }
 

@@ -11,6 +11,9 @@ import java.util.function.LongConsumer;
 /** Provides the content of a shard's entries: the newest from the heap, the others from the segments. */
 public final class EntryCache {
     private static final int READ_AHEAD_BYTES = 4096;
+    /** The system's read-ahead would also fetch the entries of the other shards, from a disk that is already busy. */
+    private static final int MIN_UNCACHED_READ_BYTES = 128 << 10;
+
     private static final int MAX_BATCH_ENTRY_COUNT = 1024;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -30,7 +33,7 @@ public final class EntryCache {
         }
     }
 
-    private record Location(Segment segment, long position) {}
+    private record Location(Segment segment, long position, int byteCount) {}
 
     EntryCache(EntryIndex index, Budget budget, DiskQueue bulkQueue) {
         this.index = index;
@@ -65,7 +68,7 @@ public final class EntryCache {
         List<Location> locations = new ArrayList<>();
         for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
             StoredEntry entry = index.getEntry(entryIndex);
-            locations.add(new Location(entry.segment, entry.position));
+            locations.add(new Location(entry.segment, entry.position, entry.byteCount));
         }
         StoredEntry last = index.getEntry(lastIndex);
         BooleanSupplier isCurrent = () -> firstIndex > index.getBaseIndex()
@@ -136,7 +139,9 @@ public final class EntryCache {
                 segment = location.segment();
                 reader = segment.openReader(READ_AHEAD_BYTES);
             }
-            LogRecord record = reader.readRecord(location.position());
+            LogRecord record = location.byteCount() < MIN_UNCACHED_READ_BYTES
+                    ? reader.readRecord(location.position())
+                    : reader.readSingleRecord(location.position(), location.byteCount());
             if (record == null) {
                 throw new IOException("file " + segment.file().getName() + " is damaged at " + location.position());
             }

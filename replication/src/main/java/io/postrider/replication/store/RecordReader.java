@@ -33,6 +33,13 @@ public final class RecordReader {
         return bytes == null ? null : LogRecord.decode(salt + position, bytes);
     }
 
+    /** Like {@link #readRecord}, for a record of {@code byteCount} bytes, without reading its neighbours. */
+    @Nullable
+    LogRecord readSingleRecord(long position, int byteCount) throws IOException {
+        byte[] bytes = file.readUncached(position, byteCount);
+        return bytes.length < byteCount ? null : LogRecord.decode(salt + position, Slice.of(bytes));
+    }
+
     private @Nullable Slice readRange(long position, int length) throws IOException {
         if (position + length > fileBytes) {
             return null;
