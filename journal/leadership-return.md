@@ -9,8 +9,8 @@ leader, so the move waits until leadership has returned.
 
 | Part | Time | Change |
 |---|---|---|
-| A fixed warm-up as a follower, for every shard with a mailbox | 3 s, and up to 1 s until the next check | Only shards above 2,000 messages/s wait. |
-| The caller's retry interval | Up to 1.5 s | Up to 0.6 s |
+| A fixed warm-up as a follower, for every shard with a mailbox | 3 s, and up to 1 s until the next check | Only shards above 2,000 messages/s wait, and the leader checks every 0.2 s. |
+| The caller's retry interval | Up to 1.5 s | Up to 0.6 s, and a retry ignores the cached leader. |
 | The node's start-up, until it has compiled the shard's handlers | 9.5 CPU seconds in one profile: 43% JVM compilers, 22% script threads, 11% the Truffle compiler | None. The arrival itself needs the engine. |
 
 In the simulator, where start-up is free, the move takes 5.1 s with the warm-up and less than 1.5 s without it

@@ -111,7 +111,7 @@ public final class TargetResolver {
             matchesByShard.clear();
             openProbeCount = 0;
             for (int shardId : candidates.subList(0, Math.min(probeCount, candidates.size()))) {
-                if (!recordLeader(shardId)) {
+                if (!recordLeader(shardId) || retryCount > 0) {
                     openProbeCount++;
                     pendingSteps.add(shards.callShard(shardId, new ClusterRequest.Ping(), _ -> {
                         recordLeader(shardId);

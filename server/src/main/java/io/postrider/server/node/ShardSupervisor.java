@@ -28,6 +28,7 @@ final class ShardSupervisor {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardSupervisor.class);
     private static final int MIN_CHECK_INTERVAL_MS = 10;
+    private static final int TRANSFER_CHECK_INTERVAL_MS = 200;
     private static final int MAX_CHECK_INTERVAL_MS = 1000;
     private static final int MAX_SKIPPED_CHECK_COUNT = 10;
     private static final int PLAN_QUERY_INTERVAL_MS = 5000;
@@ -172,9 +173,18 @@ final class ShardSupervisor {
     private void runScheduledCheck() {
         if (checkIntervalMs < MAX_CHECK_INTERVAL_MS) {
             timer = eventLoop.schedule(checkIntervalMs, TimeUnit.MILLISECONDS, this::runScheduledCheck);
-            checkIntervalMs = checkIntervalMs * 5 / 4;
+            checkIntervalMs = Math.min(
+                    checkIntervalMs * 5 / 4,
+                    awaitsPreferredLeader() ? TRANSFER_CHECK_INTERVAL_MS : MAX_CHECK_INTERVAL_MS);
         }
         runCheck();
+    }
+
+    private boolean awaitsPreferredLeader() {
+        return reconciler != null
+                && plan != null
+                && plan.getDesiredLeaderId() != agent.getConfig().node().id()
+                && NodeInfo.listIds(replica.getMembership().voters()).contains(plan.getDesiredLeaderId());
     }
 
     private void runCheck() {
