@@ -262,6 +262,8 @@ def check_moves(history):
         for call in calls:
             if call["result"]["epoch"] < epochs.get_value_before(call["startMs"]):
                 yield f"the epoch decreased: {call}"
+            if call["result"]["machine"] != call["machine"]:
+                yield f"a move ended on another machine than its target: {call}"
     for mailbox, calls in group_by(history.calls["describe"], "mailbox").items():
         initial, before_detach, after_detach = (call["result"] for call in sorted(calls, key=lambda c: c["endMs"]))
         arrival_count = len(history.get_runs(mailbox, "main", "arrival"))

@@ -74,8 +74,11 @@ class Round {
 function requestGuardedOperations(round, guarded, driver, phase) {
   const before = round.describeMailbox(guarded);
   const sites = round.nodes.map(({ site }) => site).filter((site) => site !== before.site);
+  let destination = null;
   const refusals = {
-    move: round.getRefusal('move', () => moveMailbox(guarded, { site: pickRandom(sites) }, CALL_OPTIONS)),
+    move: round.getRefusal('move', () => {
+      destination = moveMailbox(guarded, { site: pickRandom(sites) }, CALL_OPTIONS);
+    }),
     create: round.getRefusal('create', () => createMailbox(`${guarded}/${phase}`, CALL_OPTIONS)),
     attach: round.getRefusal('attach', () => attachGroup(guarded, defineRecorder(phase), ATTACH_OPTIONS)),
     send: round.getRefusal('send', () => {
@@ -94,7 +97,8 @@ function requestGuardedOperations(round, guarded, driver, phase) {
   round.waitUntilHandled(driver);
   const after = round.describeMailbox(guarded);
   const isApplied = {
-    move: after.epoch > before.epoch,
+    // A move to the node from which the mailbox has failed over waits for its shard to return, and keeps the epoch.
+    move: after.epoch > before.epoch || (destination !== null && destination.site !== before.site),
     create: round.describeMailbox(`${guarded}/${phase}`) !== null,
     attach: after.groups.some(({ name }) => name === phase),
     send: round.readEvents(guarded).includes(phase),

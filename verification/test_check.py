@@ -120,6 +120,10 @@ class CheckTest(unittest.TestCase):
         self.find_calls("move", mailbox=self.source)[-1]["result"]["epoch"] = 1
         self.assert_violation(load_checks.check_moves, "epoch decreased")
 
+    def test_rejects_a_wrong_destination(self):
+        self.find_result("move")["machine"] = "other"
+        self.assert_violation(load_checks.check_moves, "another machine")
+
     def test_rejects_a_missing_arrival(self):
         self.trace.remove(self.history.get_runs(self.source, "main", "arrival")[0])
         self.assert_violation(load_checks.check_moves, "ran onArrival")
