@@ -43,7 +43,15 @@ final class HeapMeter {
 
     /** Returns the current usage, garbage included. */
     static long getUsedBytes() {
-        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+        Runtime runtime = Runtime.getRuntime();
+        while (true) {
+            long totalBytes = runtime.totalMemory();
+            long freeBytes = runtime.freeMemory();
+            // A collection between the two readings may have resized the heap.
+            if (runtime.totalMemory() == totalBytes) {
+                return totalBytes - freeBytes;
+            }
+        }
     }
 
     /**
