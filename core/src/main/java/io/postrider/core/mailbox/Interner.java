@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Shares equal group definitions and sender identities among the mailboxes of a shard. It is only a cache. */
 public final class Interner {
+    private static final int MAX_GENERATION_SIZE = 4096;
+
     private Map<Object, Object> current = new HashMap<>();
     private Map<Object, Object> previous = new HashMap<>();
     private @Nullable GroupCode lastCode;
@@ -72,6 +74,9 @@ public final class Interner {
 
     @SuppressWarnings("unchecked")
     private <T> T internValue(Object key, Supplier<T> factory) {
+        if (current.size() >= MAX_GENERATION_SIZE) {
+            evictUnused();
+        }
         return (T) current.computeIfAbsent(key, _ -> Objects.requireNonNullElseGet(previous.get(key), factory));
     }
 }
