@@ -61,15 +61,16 @@ final class Sockets {
      * sockets inherit it. See journal/tail-latency.md.
      */
     private static <C extends Channel> C tuneForBursts(C channel) {
-        // Linux grows the buffer to fit the low-water mark. Unlike SO_RCVBUF, this ignores rmem_max and keeps
-        // autotuning.
-        channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_BUFFER_BYTES);
-        channel.config().setOption(SO_RCVLOWAT, 1);
         try {
+            // Linux grows the buffer to fit the low-water mark. Unlike SO_RCVBUF, this ignores rmem_max and keeps
+            // autotuning.
+            channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_BUFFER_BYTES);
+            channel.config().setOption(SO_RCVLOWAT, 1);
             // BBR paces a burst at the rate of the small messages before it.
             channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CONGESTION_CONTROL));
         } catch (ChannelException _) {
-            // net.ipv4.tcp_allowed_congestion_control excludes it, so the system's default applies.
+            // The system refuses the option, for example through tcp_allowed_congestion_control, so its default
+            // applies.
         }
         return channel;
     }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,39 @@ class TransportTest {
         TransportLoop loop = server.transport.getLoop(0);
         loop.execute(() -> loop.registerChannel(channel, () -> events.add("initialized")));
         assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("initialized", "registered");
+    }
+
+    @Test
+    void runsBackgroundTasksInOrderAfterOtherTasks() throws Exception {
+        BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        TransportLoop loop = server.transport.getLoop(0);
+        loop.execute(() -> {
+            loop.execute(() -> events.add("task"));
+            loop.executeInBackground(() -> events.add("first"));
+            loop.executeInBackground(() -> events.add("second"));
+        });
+        assertThat(List.of(takeNext(events), takeNext(events), takeNext(events)))
+                .containsSubsequence("task", "second")
+                .containsSubsequence("first", "second");
+    }
+
+    @Test
+    void runsBackgroundTasksOnASaturatedLoop() throws Exception {
+        BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        TransportLoop loop = server.transport.getLoop(0);
+        boolean[] hasRun = new boolean[1];
+        loop.execute(new Runnable() {
+            @Override
+            public void run() {
+                if (hasRun[0]) {
+                    events.add("finished");
+                } else {
+                    loop.execute(this);
+                }
+            }
+        });
+        loop.schedule(20, TimeUnit.MILLISECONDS, () -> loop.executeInBackground(() -> hasRun[0] = true));
+        assertThat(takeNext(events)).isEqualTo("finished");
     }
 
     @Test

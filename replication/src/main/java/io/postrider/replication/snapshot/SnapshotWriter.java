@@ -12,12 +12,16 @@ import io.postrider.replication.store.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a state machine's snapshot to a new file, with about a frame of chunks in the heap at a time. */
 final class SnapshotWriter implements Cancellable {
+    private static final long MAX_BACKGROUND_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ReplicaContext context;
+    private final long startNanos;
     private final LogPosition logPosition;
     private final Consumer<@Nullable SnapshotInfo> onFinished;
     private final long fileId;
@@ -35,6 +39,7 @@ final class SnapshotWriter implements Cancellable {
             LogPosition logPosition,
             Consumer<@Nullable SnapshotInfo> onFinished) {
         this.context = context;
+        startNanos = context.getLoop().getNanoTime();
         this.source = source;
         this.logPosition = logPosition;
         this.onFinished = onFinished;
@@ -51,9 +56,6 @@ final class SnapshotWriter implements Cancellable {
     }
 
     private void writeNextChunk() {
-        if (isCancelled) {
-            return;
-        }
         if (!context.store().hasSpaceForSnapshots()) {
             onDiskFull();
             return;
@@ -79,7 +81,7 @@ final class SnapshotWriter implements Cancellable {
         byteCount = SnapshotFile.getNextPosition(byteCount, chunk, blockBytes);
         // Chunks are small for the sake of the loop. A write for each would be half of the device's requests.
         if (byteCount - writtenBytes < context.getSettings().frameBytes()) {
-            context.getLoop().executeInBackground(this::writeNextChunk);
+            scheduleStep(this::writeNextChunk);
         } else {
             submitUpdate(takeWrite(), this::writeNextChunk);
         }
@@ -104,16 +106,21 @@ final class SnapshotWriter implements Cancellable {
     }
 
     private void submitUpdate(DiskQueue.Update update, Runnable onSuccess) {
-        context.store()
-                .getBulkQueue()
-                .submitUpdate(
-                        update,
-                        () -> context.getLoop().executeInBackground(() -> {
-                            if (!isCancelled) {
-                                onSuccess.run();
-                            }
-                        }),
-                        this::onDiskFull);
+        context.store().getBulkQueue().submitUpdate(update, () -> scheduleStep(onSuccess), this::onDiskFull);
+    }
+
+    /** An open snapshot retains pages and segments, so it stops yielding to requests once it has taken long. */
+    private void scheduleStep(Runnable step) {
+        Runnable task = () -> {
+            if (!isCancelled) {
+                step.run();
+            }
+        };
+        if (context.getLoop().getNanoTime() - startNanos < MAX_BACKGROUND_NANOS) {
+            context.getLoop().executeInBackground(task);
+        } else {
+            context.getLoop().execute(task);
+        }
     }
 
     private void onDiskFull() {
