@@ -28,3 +28,16 @@ checks nor the changes compared each with its first version in the history, and 
 | 6 | A group may start before retained events (`b425e62`) | Too loose: it applied to every group, not only the first. |
 | 7 | A loss is unrepaired while a dead learner is a member (`a5762ef`) | It narrowed the faults and hid a defect: `status` called such a shard healthy. `74cc456` reports it. |
 | 8 | The final comparison waits for deletions (`a65749c`) | Stricter: a deletion that never ends now fails. |
+
+`7bbfc6d` tightens 3 to 6. A skip needs three failed runs, a forced detach must have been requested, a create is checked when
+it returns, and only a mailbox's first consumer may start early.
+
+## Later changes
+
+| Check | Change | Verdict |
+|---|---|---|
+| `LeadershipTest` (`88839e1`) | 64 frames in 9.6 s instead of 40 in 6 s | As strict: the same rate, still exact |
+| `PlantedBugTest` (`ea2c52b`) | Follows a renamed accessor | As strict |
+| `OutboxLimitsTest` (`1be59cc`) | Waits 8 s instead of 5 s for the report of a cycle | Follows a deliberate delay of 4 s, which prevents a false report |
+| `check_effects` (`2a11b00`) | Two groups may reach their detach in either order | The original demanded an order that is not promised. |
+| The controller probe (`14f6788`) | A move also counts as applied if it returns another site with the same epoch | As strict for a veto, and each move's destination is now checked |
