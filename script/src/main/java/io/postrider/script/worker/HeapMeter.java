@@ -41,17 +41,9 @@ final class HeapMeter {
 
     private HeapMeter() {}
 
-    /** Returns the current usage, garbage included. */
+    /** Returns the current usage, garbage included. {@link Runtime} needs two readings, between which the heap can be resized. */
     static long getUsedBytes() {
-        Runtime runtime = Runtime.getRuntime();
-        while (true) {
-            long totalBytes = runtime.totalMemory();
-            long freeBytes = runtime.freeMemory();
-            // A collection between the two readings may have resized the heap.
-            if (runtime.totalMemory() == totalBytes) {
-                return totalBytes - freeBytes;
-            }
-        }
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     /**

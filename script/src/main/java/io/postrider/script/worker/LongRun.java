@@ -50,6 +50,7 @@ final class LongRun {
     /** Loads the management classes, so that the first long run does not hold up other groups or fill the heap meanwhile. */
     static void loadClasses() {
         var _ = THREADS.getCurrentThreadAllocatedBytes();
+        var _ = HeapMeter.getUsedBytes();
         var _ = HeapMeter.getOldGenerationBytes();
         var _ = HeapMeter.readLastCollection();
     }
