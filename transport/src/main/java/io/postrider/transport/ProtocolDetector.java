@@ -82,7 +82,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
             if (preamble.tls()) {
                 backlogNs = handshakes.reserveTime(HANDSHAKE_INTERVAL_NS / self.loopCount(), System.nanoTime());
                 if (backlogNs == WorkBudget.REFUSED) {
-                    context.close();
+                    // The handshake timeout closes the connection. Closing it now would make the peer dial again at
+                    // once.
                     return;
                 }
                 // The first call loads the native library, which must not stall the serving loop.

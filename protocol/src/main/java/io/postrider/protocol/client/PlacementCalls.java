@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that put mailboxes on targets: create, move and the planning of moves. */
 final class PlacementCalls {
     private static final int MAX_MOVE_RETRIES = 3;
+    private static final int MAX_INTERLEAVED_TARGETS = 16;
 
     private final Router router;
     private final SessionPool sessions;
@@ -56,11 +57,29 @@ final class PlacementCalls {
         }
         Limits limits = router.getTopology().getSnapshot().getLimits();
         mailboxesByCode.keySet().forEach(code -> Arguments.checkCode(code.groups(), code.controller(), limits));
-        List<SelectedMailbox> mailboxes =
-                mailboxesByCode.values().stream().flatMap(List::stream).toList();
+        List<SelectedMailbox> mailboxes = mailboxesByCode.values().stream()
+                .flatMap(sameCode -> orderByTarget(sameCode, specsByName).stream())
+                .toList();
         BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, _ -> call.complete(null));
         run.startItems(
                 item -> createMailbox(item, Objects.requireNonNull(specsByName.get(item.getName())), resolutions));
+    }
+
+    /** With many targets, each request should name few of them, because the directory calls every shard that it names. */
+    private static List<SelectedMailbox> orderByTarget(
+            List<SelectedMailbox> mailboxes, Map<String, MailboxSpec> specsByName) {
+        Map<Target, List<SelectedMailbox>> mailboxesByTarget = new LinkedHashMap<>();
+        for (SelectedMailbox mailbox : mailboxes) {
+            mailboxesByTarget
+                    .computeIfAbsent(
+                            Objects.requireNonNull(specsByName.get(mailbox.name()))
+                                    .target(),
+                            _ -> new ArrayList<>())
+                    .add(mailbox);
+        }
+        return mailboxesByTarget.size() <= MAX_INTERLEAVED_TARGETS
+                ? mailboxes
+                : mailboxesByTarget.values().stream().flatMap(List::stream).toList();
     }
 
     void moveMailboxes(Call<Map<String, OperationResult.Located>> call, List<MailboxMove> moves) {

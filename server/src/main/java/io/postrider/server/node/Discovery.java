@@ -43,6 +43,10 @@ final class Discovery {
     private static final int ADMISSION_BURST_COUNT = 32;
     private static final int MAX_ADMISSION_DELAY_MS = 60_000;
     private static final int MAX_CLAIM_COUNT = 8192;
+    /** Seeds that are all silent for this long may be overloaded, so a node then calls one at a time, ever more rarely. */
+    private static final int SEED_SILENCE_TIMEOUT_MS = 2000;
+
+    private static final int MAX_PROBE_INTERVAL_MS = 10_000;
 
     /** An empty seed calls the other acceptors itself before it can found a cluster, so they rarely need to announce. */
     private static final int ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT = 16;
@@ -55,6 +59,7 @@ final class Discovery {
     private final AdaptiveCaller caller;
     private final Stopwatch uptime;
     private final Stopwatch lookupAge;
+    private final Stopwatch seedSilence;
 
     /** The addresses of the nodes that called this one, oldest first. Only seeds and catalog replicas have many. */
     private final Long2ObjectLinkedOpenHashMap<NodeInfo> claims = new Long2ObjectLinkedOpenHashMap<>();
@@ -69,6 +74,7 @@ final class Discovery {
     private long roundCount;
     private long lookupIntervalMs = MIN_LOOKUP_INTERVAL_MS;
     private long nextAdmissionMs;
+    private long nextProbeMs;
 
     Discovery(NodeAgent agent, NodeConfig config, LoopEnvironment environment, Router router) {
         this.agent = agent;
@@ -79,6 +85,7 @@ final class Discovery {
         caller = new AdaptiveCaller(router);
         uptime = new Stopwatch(loop);
         lookupAge = new Stopwatch(loop);
+        seedSilence = new Stopwatch(loop);
         contact = file.readValue();
     }
 
@@ -162,6 +169,10 @@ final class Discovery {
         Set<NodeInfo> targets = new LinkedHashSet<>();
         List<Long> silentIds = List.copyOf(silentNodes.keySet());
         boolean isSearching = current == null && !isDelayed;
+        if (isSearching && seedSilence.getElapsedMs() > SEED_SILENCE_TIMEOUT_MS) {
+            isSearching = false;
+            probeSilentSeeds();
+        }
         if (isSearching || (hostsCatalog && (!isAcceptor || roundCount % ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT == 0))) {
             targets.addAll(formation.getAcceptors());
         }
@@ -187,6 +198,15 @@ final class Discovery {
         ROUND_BACKOFF.scheduleRetry(loop, current == null ? retryCount / 4 : retryCount + 4, this::runRound);
     }
 
+    private void probeSilentSeeds() {
+        if (calledNodes.isEmpty() && uptime.getElapsedMs() >= nextProbeMs) {
+            long intervalMs = Math.min(MAX_PROBE_INTERVAL_MS, seedSilence.getElapsedMs() / 2);
+            nextProbeMs =
+                    uptime.getElapsedMs() + intervalMs / 2 + loop.getRandom().nextLong(intervalMs);
+            callNode(chooseRandom(agent.getConfig().seeds()), List.of());
+        }
+    }
+
     private void callNode(NodeInfo node, List<Long> silentIds) {
         if (calledNodes.add(node)) {
             sendDiscover(node, silentIds, () -> calledNodes.remove(node));
@@ -196,6 +216,7 @@ final class Discovery {
     private void sendDiscover(NodeInfo node, List<Long> silentIds, Runnable onDone) {
         caller.callNode(node, new ClusterRequest.Discover(self, contact, silentIds), response -> {
             if (response instanceof ClusterResponse.Discovered discovered) {
+                seedSilence.restart();
                 isAcceptor |=
                         discovered.addresses().getFirst().id() == self.info().id()
                                 && formation.getAcceptors().contains(node);
@@ -216,6 +237,7 @@ final class Discovery {
         caller.callNode(seed, new ClusterRequest.Discover(self, contact, List.of()), response -> {
             isDelayed = false;
             if (response instanceof ClusterResponse.Discovered discovered) {
+                seedSilence.restart();
                 learnContact(discovered.contact());
             }
         });

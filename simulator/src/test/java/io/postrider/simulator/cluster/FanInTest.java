@@ -8,6 +8,7 @@ import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.ResponseFrame;
@@ -86,11 +87,60 @@ class FanInTest {
         assertThat(copyCounts.values()).hasSizeGreaterThan(10).allMatch(count -> count < clientCount / 4);
     }
 
-    private void createMailboxes() {
-        fixture.await(fixture.getOperator()
+    @Test
+    void directoryBoundsItsConcurrentInstallsAndPassesSilentShards() {
+        Set<Integer> calledShardIds = new HashSet<>();
+        SimulatedNetwork.FrameFilter outage = (_, _, type, bytes, _) -> {
+            RequestFrame frame = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(bytes) : null;
+            if (frame != null
+                    && frame.request() instanceof DataRequest.Install install
+                    && install.directoryShardId() == 1) {
+                calledShardIds.add(frame.shardId());
+                return false;
+            }
+            return true;
+        };
+        cluster.getNetwork().addFilter(outage);
+        CompletableFuture<Void> creation = startCreation();
+        cluster.waitUntil("the first install is sent", () -> !calledShardIds.isEmpty());
+        fixture.runFor(200);
+        assertThat(calledShardIds).hasSize(32);
+        fixture.runFor(200);
+        assertThat(calledShardIds).hasSize(64);
+        cluster.getNetwork().removeFilter(outage);
+        fixture.await(creation);
+        deleteMailboxesAndListCallers();
+    }
+
+    @Test
+    void nodesCallSilentSeedsRarelyAndJoinOnceTheyAnswer() {
+        ClusterFixture small = new ClusterFixture(1, 1, 1);
+        small.setSeeds(small.addSite("site-0", 4).subList(0, 3));
+        long nodeId = ClusterFixture.getInfo(small.getMachine(3)).id();
+        Set<Long> callIds = new HashSet<>();
+        SimulatedNetwork.FrameFilter outage = (source, _, type, frame, _) -> {
+            if (source.getNodeId() == nodeId && type == FrameType.REQUEST) {
+                callIds.add(RequestFrame.CODEC.decode(frame).callId());
+            }
+            return source.getNodeId() != nodeId;
+        };
+        small.cluster.getNetwork().addFilter(outage);
+        small.cluster.startMachines();
+        small.runFor(10_000);
+        assertThat(callIds).hasSizeBetween(2, 4);
+        small.cluster.getNetwork().removeFilter(outage);
+        assertThat(small.waitUntilSettled().nodes()).hasSize(4);
+    }
+
+    private CompletableFuture<Void> startCreation() {
+        return fixture.getOperator()
                 .createMailboxes(IntStream.range(0, 10 * CLUSTER_SIZE)
-                        .mapToObj(index -> new MailboxSpec("rig/" + index, Target.ANY, List.of(), null))
-                        .toList()));
+                        .mapToObj(index -> new MailboxSpec("rig/" + (index * index), Target.ANY, List.of(), null))
+                        .toList());
+    }
+
+    private void createMailboxes() {
+        fixture.await(startCreation());
         // Nodes fetch the topology within 5 s of their first mailbox.
         fixture.runFor(6000);
     }
