@@ -50,7 +50,7 @@ Stop-and-copy is `OutgoingMove.MAX_ROUNDS = 0`. Nine moves each, loaded, all exa
 | 64 MiB briefcase | 992 and 2,089 ms | 99 and 148 ms |
 
 On the quiet machine both copies take about 250 ms, which stop-and-copy would add to a pause of about 20 ms. Pre-copy
-stays. A mailbox below one chunk skips the rounds.
+stays. A mailbox below 12 KiB skips the rounds.
 
 ## Wrong guesses and options not taken
 
