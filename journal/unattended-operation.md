@@ -15,8 +15,30 @@ Three suspected leaks appeared in the class histograms of the first ten minutes.
 
 From minute 22 to 59 the live heap of the node that was never killed grew by 3 MiB. Of that, 1.3 MiB was G1's filler
 objects. About as much was sender identities and their strings: a move ends their sharing, so they approach the channel
-count, which stayed at 40,000. Resident memory grew by 63 MiB in the last 45 minutes. Native memory tracking was off, so
-the cause is unknown. The histograms force full collections, which would hide a leak that only old garbage causes.
+count, which stayed at 40,000. Resident memory grew by 63 MiB in the last 45 minutes.
+
+### Resident memory
+
+Two later runs used native memory tracking and `smaps`, a 3 GiB initial heap, four event loops and no forced collections.
+The table follows one node of each that was never killed. The first was trimmed by hand at minute 21, which freed 100 MiB.
+
+| MiB | Released code, minute 2 / 20 / 40 | Touched heap and a trim each minute, minute 5 / 20 / 42 |
+|---|---|---|
+| glibc arenas, resident | 197 / 306 / 326 | 183 / 202 / 214 |
+| Java heap, resident | 1,406 / 1,414 / 1,560 | 2,848 / 2,848 / 2,856 |
+| Code cache, resident | 42 / 58 / 62 | 46 / 56 / 60 |
+| Direct buffers, within the arenas | 70 / 82 / 74 | 58 / 82 / 74 |
+| Metaspace, used | 86 / 88 / 89 | 87 / 88 / 89 |
+
+Nothing leaks. Two high-water marks rise:
+
+- glibc keeps the largest working memory that a compiler thread has had. Each failover recompiles code and added up to
+  80 MiB, while the JVM's own count of allocated bytes hardly moved. `-XX:TrimNativeHeapInterval` returns it. A trim took 2 to 305 ms
+  on overloaded cores and locks one arena at a time, so it runs only every five minutes.
+- Old garbage touches new heap regions until the first marking cycle, after about 35 minutes. This is bounded by the committed
+  heap. A node with four cores now touches nine tenths of that at start-up (journal/garbage-collection.md).
+
+The guess that compiled code of detached groups accumulates was wrong. Marking cycles unload it.
 
 ## A full heap
 
@@ -33,8 +55,8 @@ the next leader. The watchdog limits what one run retains, but nothing limited t
 
 One briefcase is also limited to a fifth of the heap, because a read encodes it into one response.
 
-The costs: near the limit, forced collections of 200 to 300 ms came about once a second; and during a shortage every
-briefcase above 1 KiB that grows is suspended, not only the largest. Channels, subscriptions, timers and outboxes are not covered.
+The costs: near the limit, forced collections of 200 to 300 ms came about once a second. journal/heap-budget.md extends this
+to the other kinds of state.
 
 ## A full disk
 
@@ -65,23 +87,3 @@ that overflowed, and every further write copied the whole array. The call takes 
 and a result above 2 GiB is refused.
 
 During the creation, young collections took 1 to 2.5 s, because each node had one collector thread on a shared core.
-
-## Idle CPU
-
-200,000 mailboxes, four event loops per node, mean of three nodes, from 10 s after the set-up:
-
-| Version | Window | Total | Event loops and disk threads |
-|---|---|---|---|
-| 16 sweep entries a minute | 100 s | 3.3% | 2.1%, 105 wake-ups a second |
-| Sweeps collected into one entry | 100 s, at the same time | 3.9% | 1.3% between entries, 59 wake-ups a second |
-| The same, later | 60 s | 4.5% | 1.6% |
-| C2 thresholds 10 to 20 times higher | 60 s | 3.0% | 2.5% |
-
-- A deferred sweep joins the next entry of its shard, so the order in the log is unchanged and a busy shard sweeps on time.
-  A schedule of its own for idle shards would have let counters run early or late when traffic is intermittent.
-- The guess that sweeps were the main cause was wrong. Their saving is smaller than the variation of the JIT compiler, which
-  compiles each method on the heartbeat path when its count reaches the threshold. After five minutes the total was still 3.0%,
-  and after 14 minutes 1.5%.
-- Higher thresholds move the cost from the compiler to slower code. They were not kept: they miss the target too, and their
-  effect on warm-up under load was not measured.
-- Fewer heartbeats would lower both parts, but would delay the failover of an idle shard whose leader is frozen.
