@@ -48,6 +48,10 @@ final class Leadership {
     final ReplicatedLog log;
     final long term;
     final ShardCounters counters;
+
+    /** Runs before an entry under light load, so that commands which would soon need their own entry can join it. */
+    Runnable beforeUnpacedEntry = () -> {};
+
     final GrowthControl growth;
 
     private final Set<Call> calls = new LinkedHashSet<>();
@@ -236,6 +240,9 @@ final class Leadership {
     }
 
     private void flushProposals() {
+        if (!proposals.isEmpty() && !busy && context.loop().getBatchIntervalMs() == 0) {
+            beforeUnpacedEntry.run();
+        }
         if (!proposals.isEmpty() && measureLoad()) {
             busyFlush.request();
         }

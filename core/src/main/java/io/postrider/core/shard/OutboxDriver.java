@@ -50,6 +50,7 @@ final class OutboxDriver {
     OutboxDriver(Leadership leadership) {
         this.leadership = leadership;
         confirmation = new DeferredTask(leadership, CONFIRMATION_DELAY_MS, this::proposeConfirmations);
+        leadership.beforeUnpacedEntry = this::proposeConfirmations;
     }
 
     void onMailboxAdded(Mailbox mailbox) {

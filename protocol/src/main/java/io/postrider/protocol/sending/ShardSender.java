@@ -137,7 +137,8 @@ final class ShardSender {
             return TimeUnit.MILLISECONDS.toNanos(intervalMs);
         }
         long minIntervalNs = lastRunCount < WIDE_RUN_COUNT ? MIN_INTERVAL_NS : 2 * MIN_INTERVAL_NS;
-        if (bytesByBatch.isEmpty()) {
+        // Two lone messages that overlap by chance are not a stream either.
+        if (bytesByBatch.isEmpty() || (bytesByBatch.size() == 1 && lastMessageCount == 1)) {
             return lastMessageCount < BUSY_MESSAGE_COUNT ? 0 : minIntervalNs;
         }
         return Math.clamp(smoothedRoundTripNs / BATCHES_PER_ROUND_TRIP, minIntervalNs, MAX_INTERVAL_NS);
