@@ -42,4 +42,5 @@ Two more came from writing down the fault model, before the first run:
 
 Seed 1001202 destroyed a machine half a second after it had joined. Its shard never had a leader, and two empty replicas
 kept waiting for it. That lasts until the machine is drained, as documented for a lost machine, so the simulated operator
-now drains it.
+drains it in exactly that case. The first version drained every machine that was not serving when it was destroyed, which
+could have hidden a failure of automatic repair.

@@ -6,6 +6,7 @@ import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
@@ -13,9 +14,11 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.ClusterObserver;
 import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +39,7 @@ public final class RandomFaults implements ClusterObserver {
 
     private static final int MAX_MACHINE_COUNT = 8;
     private static final long OPERATOR_DELAY_MS = 5000;
+    private static final long DRAIN_DELAY_MS = 90_000;
     private static final long REPAIR_POLL_PERIOD_MS = 200;
 
     private final SimulatedCluster cluster;
@@ -44,6 +48,7 @@ public final class RandomFaults implements ClusterObserver {
     private final long maxDurationMs;
     private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
     private final Set<SimulatedMachine> leavingMachines = new HashSet<>();
+    private final List<SimulatedMachine> destroyedMachines = new ArrayList<>();
     private SimulatedMachine target;
     private int entriesUntilFault;
 
@@ -135,6 +140,7 @@ public final class RandomFaults implements ClusterObserver {
     public void stop() {
         stopped = true;
         cluster.removeFaults();
+        destroyedMachines.forEach(machine -> drainIfShardIsUnlisted(machine, cluster.addClient(Role.OPERATOR)));
         if (countPowerLosses() > powerLossCountAtNodeLoss) {
             trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
         }
@@ -153,6 +159,27 @@ public final class RandomFaults implements ClusterObserver {
                         .whenComplete((_, _) -> trustDisksIfStalled(operator));
             }
         });
+    }
+
+    /** A new shard has no mailbox until the catalog lists it. If its owner is lost before, only a drain removes it. */
+    private void drainIfShardIsUnlisted(SimulatedMachine machine, SimulatedClient operator) {
+        TopologySource topology = operator.router().getTopology();
+        scheduler.scheduleMs(
+                DRAIN_DELAY_MS,
+                () -> topology.refresh(() -> {
+                    boolean ownsUnlistedShard = cluster.groupReplicasByShard().values().stream()
+                            .flatMap(List::stream)
+                            .filter(replica -> topology.getSnapshot().getShard(replica.getShardId()) == null)
+                            .anyMatch(replica -> replica.getReplica()
+                                    .getMembership()
+                                    .voters()
+                                    .getFirst()
+                                    .machine()
+                                    .equals(machine.getName()));
+                    if (ownsUnlistedShard) {
+                        drainMachine(machine, operator.operations());
+                    }
+                }));
     }
 
     private void injectFaultOn(SimulatedMachine machine) {
@@ -314,11 +341,7 @@ public final class RandomFaults implements ClusterObserver {
             machine.installEmptyDisk();
             return;
         }
-        // The empty replicas of a shard that never had a leader wait for its owner until that is drained.
-        if (machine.getNodes().stream()
-                .anyMatch(node -> !node.isRunning() || !node.getRuntime().isServing())) {
-            drainMachine(machine, cluster.addClient(Role.OPERATOR).operations());
-        }
+        destroyedMachines.add(machine);
         leavingMachines.add(machine);
         machine.destroy();
         if (cluster.getMachines().size() - leavingMachines.size() < Membership.REPLICA_COUNT) {
