@@ -196,6 +196,10 @@ public final class RandomFaults implements ClusterObserver {
 
     /** Acts as other mailboxes that use up each part of the node's heap budget. */
     private void fillHeap(SimulatedNode node) {
+        if (!node.isRunning()) {
+            // Before its first start a node has an unlimited budget, which the loop below would never exhaust.
+            return;
+        }
         HeapBudget budget = node.getPages().getHeapBudget();
         long heapBytes = cluster.getSpec().heapBytes();
         LongConsumer addUsedBytes = byteCount -> {
