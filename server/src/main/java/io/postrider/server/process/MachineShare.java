@@ -28,7 +28,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
      * the heap after slow pauses, because untouched memory makes the next ones slower. See journal/garbage-collection.md.
      */
     private static final List<String> G1_OPTIONS =
-            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=0", "-XX:GCTimeRatio=2");
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:MaxTenuringThreshold=0", "-XX:GCTimeRatio=2");
 
     /**
      * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
