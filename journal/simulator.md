@@ -48,6 +48,9 @@ flat: forming the cluster takes 20%, encoding and decoding records 28%, and no c
 and clusters cut the events per seed from 34,000 to 27,000. Copying a formed cluster was not tried, because its state
 includes closures.
 
+A second profile was as flat. The scripted tests take 130 CPU seconds, of which the JVM's compilers take 40% and so already
+use a second core. Parallel JUnit execution (138 s), the parallel collector (137 s) and C1 alone (138 s) saved no CPU time.
+
 ## False alarms
 
 Each was taken for an error in a checker. [test-review.md](test-review.md) found five corrections too loose, and they were tightened.
