@@ -1,23 +1,36 @@
 """Checks of availability, and of the operator's commands that commands.py recorded."""
 
 import json
+from bisect import bisect_left
+from itertools import product
 
 from history import compute_overlap_ms
 
-MAX_FLUSH_MS = 15_000
+MAX_ACKNOWLEDGEMENT_GAP_MS = 15_000
 
 
 def list_leaderless_shards(status):
     return [shard["shardId"] for shard in status.get("underReplicatedShards", []) if not shard["hasLeader"]]
 
 
+def list_progress_times(watermarks, language):
+    senders = (sender for sender in watermarks if sender.startswith(language))
+    return sorted(time_ms for sender in senders for time_ms in watermarks[sender].list_increase_times())
+
+
 def check_availability(history):
     """Sends resume while a machine is still away. An outage record exempts a fault that may stop the cluster."""
-    for call in history.calls["flush"] + [call for call in history.failures if call["operation"] == "flush"]:
-        duration_ms = call["endMs"] - call["startMs"] - compute_overlap_ms(call, history.calls["outage"])
-        history.coverage["longest flush in ms"] = max(history.coverage["longest flush in ms"], duration_ms)
-        if duration_ms > MAX_FLUSH_MS:
-            yield f"a flush of {call['sender']} from {call['startMs']} waited {duration_ms} ms outside an outage"
+    for mailbox, language in product(history.sent, ("script", "python")):
+        acknowledgement_times = list_progress_times(history.acknowledged[mailbox], language)
+        for start_ms in list_progress_times(history.sent[mailbox], language):
+            index = bisect_left(acknowledgement_times, start_ms)
+            end_ms = acknowledgement_times[index] if index < len(acknowledgement_times) else history.settings["endMs"]
+            outage_ms = compute_overlap_ms({"startMs": start_ms, "endMs": end_ms}, history.calls["outage"])
+            gap_ms = end_ms - start_ms - outage_ms
+            history.coverage["longest gap in ms"] = max(history.coverage["longest gap in ms"], gap_ms)
+            if gap_ms > MAX_ACKNOWLEDGEMENT_GAP_MS:
+                yield f"{mailbox} acknowledged no {language} sender for {gap_ms} ms outside an outage, from {start_ms}"
+                break
 
 
 def check_drains(history):

@@ -3,7 +3,7 @@
 import json
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 
 class Watermark:
@@ -16,6 +16,9 @@ class Watermark:
 
     def get_value_before(self, time_ms):
         return self.values[bisect_left(self.times, time_ms)]
+
+    def list_increase_times(self):
+        return [time_ms for time_ms, (old, new) in zip(self.times, pairwise(self.values)) if new > old]
 
 
 class History:

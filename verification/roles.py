@@ -10,6 +10,7 @@ import sys
 import time
 from contextlib import closing, suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import postrider
 from commands import get_time_ms
@@ -76,7 +77,8 @@ def post_json(cluster, path, request):
     """Sends the request to random seeds until one returns a result or a permanent error."""
     context = ssl.create_default_context(cadata=cluster["certificate"])
     while True:
-        connection = http.client.HTTPSConnection(random.choice(cluster["seeds"]), timeout=3, context=context)
+        seed = urlsplit("//" + random.choice(cluster["seeds"]))
+        connection = http.client.HTTPSConnection(seed.hostname, seed.port or 7400, timeout=3, context=context)
         with closing(connection), suppress(OSError, http.client.HTTPException):
             connection.request("POST", path, json.dumps(request), {"Authorization": f"Bearer {cluster['token']}"})
             response = json.load(connection.getresponse())
