@@ -101,11 +101,18 @@ public final class Locator {
         }
 
         void finishAttempt(@Nullable Failure failure) {
-            if (failure != null && (failure.code() == ErrorCode.TIMEOUT || failure.code() == ErrorCode.UNAVAILABLE)) {
+            if (failure != null && isRetried(failure.code())) {
                 step = Backoff.DEFAULT.scheduleRetry(loop, retryCount++, this::startAttempt);
             } else {
                 callback.accept(failure);
             }
+        }
+
+        /** Only an effect has a request id, and it has no caller that could retry after a full disk. */
+        private boolean isRetried(ErrorCode code) {
+            return code == ErrorCode.TIMEOUT
+                    || code == ErrorCode.UNAVAILABLE
+                    || (code == ErrorCode.DISK_FULL && !requestId.equals(RequestId.NONE));
         }
 
         @Override

@@ -2,7 +2,10 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.environment.SimulatedDisk;
@@ -120,6 +123,22 @@ class DiskFaultsTest {
         assertThat(scenario.countRefusals(DataResponse.Reason.DISK_FULL)).isPositive();
         assertThat(stream.getUnansweredCount()).isGreaterThan(100);
         assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
+    }
+
+    @Test
+    void createEffectWaitsUntilTheDirectoryHasSpace() {
+        cluster.getHandlers().setBehavior(run -> {
+            run.setDurationMs(900);
+            run.emitEffect(new Effect.CreateMailbox(new MailboxSpec("child", Target.ANY, List.of(), null)));
+        });
+        cluster.getMachines().forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(128 << 10)));
+        scenario.sendMessages(stream, 1);
+        scenario.scheduler.runFor(3000);
+        assertThat(scenario.history.findMailbox("child")).isNull();
+        cluster.removeFaults();
+        scenario.waitUntilHandled(MAILBOX);
+        assertThat(mailbox.state.getDeadLetters()).isEmpty();
+        assertThat(scenario.history.findMailbox("child")).isNotNull();
     }
 
     @Test
