@@ -44,3 +44,7 @@ Seed 1001202 destroyed a machine half a second after it had joined. Its shard ne
 kept waiting for it. That lasts until the machine is drained, as documented for a lost machine, so the simulated operator
 drains it in exactly that case. The first version drained every machine that was not serving when it was destroyed, which
 could have hidden a failure of automatic repair.
+
+A run of 5,500 seeds with mostly two nodes per machine and three times as many lost machines and drains had one stall. A
+node was down while its new shard started, and one of the other two voters was then destroyed. An empty replica cannot rule
+out a rolled-back disk, so it rightly waits for `recover --trust-disks`. The simulated operator now runs it in that case.

@@ -143,6 +143,19 @@ public final class RandomFaults implements ClusterObserver {
         destroyedMachines.forEach(machine -> drainIfShardIsUnlisted(machine, cluster.addClient(Role.OPERATOR)));
         if (countPowerLosses() > powerLossCountAtNodeLoss) {
             trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
+        } else if (powerLossCountAtNodeLoss != Long.MAX_VALUE) {
+            scheduler.scheduleMs(DRAIN_DELAY_MS, this::trustDisksIfVoterNeverStarted);
+        }
+    }
+
+    /** A voter that missed the start of a new shard cannot tell that from a rolled-back disk, as after a reboot. */
+    private void trustDisksIfVoterNeverStarted() {
+        if (cluster.getNodes().stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .map(ObservedReplica::getReplica)
+                .anyMatch(replica -> replica.getMembership().version() == Membership.INITIAL_VERSION
+                        && replica.getStatus().term() == 0)) {
+            trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
         }
     }
 
