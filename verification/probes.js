@@ -73,11 +73,10 @@ class Round {
 /** Makes one request for each controller hook, and an effect for two of them. Returns what happened. */
 function requestGuardedOperations(round, guarded, driver, phase) {
   const before = round.describeMailbox(guarded);
-  const sites = round.nodes.map(({ site }) => site).filter((site) => site !== before.site);
-  let destination = null;
   const refusals = {
     move: round.getRefusal('move', () => {
-      destination = moveMailbox(guarded, { site: pickRandom(sites) }, CALL_OPTIONS);
+      // A move to the site of the mailbox, or to the one from which it has failed over, changes nothing.
+      while (moveMailbox(guarded, { site: pickRandom(round.nodes).site }, CALL_OPTIONS).epoch === before.epoch);
     }),
     create: round.getRefusal('create', () => createMailbox(`${guarded}/${phase}`, CALL_OPTIONS)),
     attach: round.getRefusal('attach', () => attachGroup(guarded, defineRecorder(phase), ATTACH_OPTIONS)),
@@ -97,8 +96,7 @@ function requestGuardedOperations(round, guarded, driver, phase) {
   round.waitUntilHandled(driver);
   const after = round.describeMailbox(guarded);
   const isApplied = {
-    // A move to the node from which the mailbox has failed over waits for its shard to return, and keeps the epoch.
-    move: after.epoch > before.epoch || (destination !== null && destination.site !== before.site),
+    move: after.epoch > before.epoch,
     create: round.describeMailbox(`${guarded}/${phase}`) !== null,
     attach: after.groups.some(({ name }) => name === phase),
     send: round.readEvents(guarded).includes(phase),
