@@ -30,6 +30,15 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
     private static final List<String> G1_OPTIONS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:MaxTenuringThreshold=0", "-XX:GCTimeRatio=2");
 
+    private static final int MIN_SHORT_PAUSE_CORE_COUNT = 8;
+
+    /**
+     * For busy nodes with few collector threads. They miss a short pause goal, and the small young generation that G1 then
+     * chooses promotes most entries in flight. See journal/heap-expansion.md.
+     */
+    private static final List<String> LONGER_PAUSE_OPTIONS =
+            List.of("-XX:MaxGCPauseMillis=10", "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=15");
+
     /**
      * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
      * minutes, and a small young generation keeps pauses short. See journal/scale-machines.md.
@@ -112,6 +121,9 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(
                     processorCount == 1 && heapMib <= MAX_SERIAL_HEAP_MIB ? List.of("-XX:+UseSerialGC") : G1_OPTIONS);
+            if (processorCount >= MIN_PRE_TOUCH_CORE_COUNT && processorCount < MIN_SHORT_PAUSE_CORE_COUNT) {
+                options.addAll(LONGER_PAUSE_OPTIONS);
+            }
         }
         if (coreCount < 1) {
             options.addAll(isDeployed && coreCount >= 1.0 / 3 ? DEPLOYED_SHARED_CORE_OPTIONS : SHARED_CORE_OPTIONS);
