@@ -18,15 +18,22 @@ def list_progress_times(watermarks, language):
     return sorted(time_ms for sender in senders for time_ms in watermarks[sender].list_increase_times())
 
 
+def compute_wait_ms(history, interval):
+    return interval["endMs"] - interval["startMs"] - compute_overlap_ms(interval, history.calls["outage"])
+
+
 def check_availability(history):
     """Sends resume while a machine is still away. An outage record exempts a fault that may stop the cluster."""
+    for call in history.calls["flush"] + [call for call in history.failures if call["operation"] == "flush"]:
+        if (wait_ms := compute_wait_ms(history, call)) > MAX_ACKNOWLEDGEMENT_GAP_MS:
+            yield f"a flush of {call['sender']} waited {wait_ms} ms outside an outage, from {call['startMs']}"
+    # A sender that is killed while it waits leaves no record of its flush.
     for mailbox, language in product(history.sent, ("script", "python")):
         acknowledgement_times = list_progress_times(history.acknowledged[mailbox], language)
         for start_ms in list_progress_times(history.sent[mailbox], language):
             index = bisect_left(acknowledgement_times, start_ms)
             end_ms = acknowledgement_times[index] if index < len(acknowledgement_times) else history.settings["endMs"]
-            outage_ms = compute_overlap_ms({"startMs": start_ms, "endMs": end_ms}, history.calls["outage"])
-            gap_ms = end_ms - start_ms - outage_ms
+            gap_ms = compute_wait_ms(history, {"startMs": start_ms, "endMs": end_ms})
             history.coverage["longest gap in ms"] = max(history.coverage["longest gap in ms"], gap_ms)
             if gap_ms > MAX_ACKNOWLEDGEMENT_GAP_MS:
                 yield f"{mailbox} acknowledged no {language} sender for {gap_ms} ms outside an outage, from {start_ms}"

@@ -258,7 +258,8 @@ class CheckTest(unittest.TestCase):
 
     def test_rejects_a_stall_outside_an_outage(self):
         self.restore_later(self.history.calls["outage"]).clear()
-        self.assert_violation(cluster_checks.check_availability, "outside an outage")
+        for expected_text in ("a flush of", "acknowledged no"):
+            self.assert_violation(cluster_checks.check_availability, expected_text)
 
     def test_rejects_an_incomplete_drain(self):
         call = self.find_calls("drain")[0]

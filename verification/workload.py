@@ -74,6 +74,7 @@ class Workload:
             if not self.is_sending():
                 return self.run_client(language, "sendMessages", name, instance, **settings)
             process, path = self.start_client(language, "sendMessages", name, instance, **settings)
+            wait_until(lambda: path.stat().st_size > 0, 30)
             wait_until(lambda: process.poll() is not None, random.uniform(8, 30))
             # An instance without a record may not have its generation yet, and could fence its successor.
             if path.stat().st_size == 0 or random.random() < 0.6:
