@@ -44,6 +44,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     private final WorkBudget handshakes;
     private @Nullable Future<?> timeout;
     private boolean detected;
+    private boolean refused;
 
     ProtocolDetector(Transport transport, NodeInfo self, Transport.HttpService http, WorkBudget handshakes) {
         this.handshakes = handshakes;
@@ -70,6 +71,10 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (refused) {
+            // A decoder that produces nothing keeps reading, even without autoRead.
+            input.skipBytes(input.readableBytes());
+        }
         if (detected || input.readableBytes() < Preamble.BYTES) {
             return;
         }
@@ -82,8 +87,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
             if (preamble.tls()) {
                 backlogNs = handshakes.reserveTime(HANDSHAKE_INTERVAL_NS / self.loopCount(), System.nanoTime());
                 if (backlogNs == WorkBudget.REFUSED) {
-                    // The handshake timeout closes the connection. Closing it now would make the peer dial again at
-                    // once.
+                    // The timeout closes the connection. Closing it now would make the peer dial again at once.
+                    refused = true;
                     return;
                 }
                 // The first call loads the native library, which must not stall the serving loop.
