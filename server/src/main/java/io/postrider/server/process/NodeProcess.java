@@ -117,11 +117,13 @@ final class NodeProcess implements NodeMonitor {
         }
     }
 
-    /** Logs each change of the node's state and bounds the log. Never returns. */
+    /** Logs each change of the node's state, and bounds the log and the heap. Never returns. */
     void runMaintenance() throws InterruptedException {
         String loggedReason = null;
+        HeapExpansion heapExpansion = new HeapExpansion();
         while (true) {
             Thread.sleep(Duration.ofSeconds(2));
+            heapExpansion.updateFreeRatio();
             String reason = runtime.getWaitReason();
             if (!reason.equals(loggedReason)) {
                 LOGGER.info("{}", reason.isEmpty() ? "Serving" : "Waiting: " + reason);
