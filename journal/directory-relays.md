@@ -44,6 +44,22 @@ refuses them, and the caller then goes to the directory.
   orders creations by target, so that each shard is called about once instead of once per 4,000 names.
 - A dialling node uses TCP keepalive until the handshake ends. Otherwise it would wait 20 s on a half-open connection.
 
+## Results
+
+2,100 nodes on 300 one-core machines, one run per column. Release 0.1.0 had 2,000 nodes on 1,000 machines.
+
+| | Release 0.1.0 | Relays, topology limit, handshake pacing | Also bounded installs and seed calls |
+|---|---|---|---|
+| Deleting 200,000 mailboxes | collapse | 8.6 s | 7.2 s |
+| Creating them | 22-34 s | 38 s, with dozens of directory elections | 22 s, with none |
+| 400 clients connect | one of two set-ups failed | 12 s, with the start of their JVMs | not run |
+| Until the cluster forms | | 196 s | 155 s |
+| Until it is healthy | 131 s | 259 s | 217 s |
+
+Formation is not solved. A seed's own calls, Paxos included, wait in the same handshake queue as all other nodes, and a seed
+loads its TLS library only for its first connection. We did not measure seven nodes per core without the pacing, so it may
+contribute.
+
 ## Remaining fan-in
 
 Clients call the directory directly. Each destination of a move renews its controller lease at the catalog's leader, which

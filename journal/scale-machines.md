@@ -31,7 +31,7 @@ The defaults are thresholds at a tenth and entries 15 ms apart.
 code until then. C1 alone also lowers a node's start-up from 12 to 9 CPU seconds.
 
 **The batch interval** (`EventLoop.getBatchIntervalMs`) applies when a JVM has one processor. A self-clocked sender
-makes batches just large enough for the core to keep up, so the core stays saturated at any rate. We chose a fixed
+makes batches just large enough for the core to keep up, so the core stays saturated at any rate. We first chose a fixed
 interval over one that follows the round trip because the latter needs queueing to grow. Its parts went in together,
 so their separate gains are unknown:
 
@@ -51,7 +51,7 @@ pacing gave a p99 of 338 ms, and 10 ms gave 139 ms.
 
 | Tried | Latency p50 / p99 | Conclusion |
 |---|---|---|
-| No Graal compiler, C2 on | 240 / 1,028 | We blamed Graal, but C2 was the cost. Graal stays on, and compiles a handler after a million runs. |
+| No Graal compiler, C2 on | 240 / 1,028 | We blamed Graal, but C2 was the cost. Graal stayed on. |
 | C2 with 30 times its thresholds | 198 / 15,180 | All code stays in the profiling tier. |
 | An interval of 10 ms | 71 / 518 | The machines with devices stay saturated. |
 | An interval of 35 ms | 52 / 332 | No gain over 20 ms. |
@@ -64,42 +64,76 @@ expire some milliseconds early. The simulator gives a third of its loops the int
 The interval has a cost where packets are cheap. Three nodes on two cores of a busy machine, over loopback, gave 49 / 294
 with it, 23 / 156 without it, and 182 / 448 with neither it nor the compiler settings.
 
+## A batch interval that follows the load
+
+With the settings above, a machine was 70% busy at 2,000 messages/s: event loops 20 to 28%, tunnels 16%, log writes 12%,
+handlers 5%. Nearly all of that is per packet or per log entry. At 12,000 messages/s the slowest machine was saturated. Its
+handlers then starved, the hottest mailboxes first, with latencies up to 23 s while acknowledgements mostly stayed normal.
+
+The interval now grows by half, up to 80 ms, in each 250 ms in which the machine is over 80% busy, and shrinks below 70%.
+Ten machines, C1, one run each; latency p50 / p99 in milliseconds. The second row also had Graal's threshold at 50,000,000.
+
+| Messages/s per machine | 2,000 | 12,000 | 20,000 |
+|---|---|---|---|
+| Fixed 20 ms | 63 / 164 | 145 / 12,812 | |
+| Following the load | 58 / 131 | 110 / 263 | 161 / 437 |
+
+A handler's time slice grows with the interval, because a group gets one slice per batch and a saturated loop submits few
+batches. We did not measure that change by itself.
+
+## C2 after all
+
+Under C1 a handler run takes 5 to 6 us, and under C2 about 2 us. Rejecting C2 was right only for the first minutes. Ten
+machines, p99 of the first run at 2,000 messages/s:
+
+| Compilers | Fixed interval | Interval that follows the load, and 100,000 warm-up runs |
+|---|---|---|
+| C1 | 164 | 119-131 |
+| C2 | 1,205 | |
+| C2 at nice 19 | 615; a saturated machine never gets its code compiled | |
+| C2 for the script packages only | 637 | 668 |
+| The same with little inlining | | 186-235 |
+| C2 with little inlining | | 225-269 |
+
+We took the last, which needs no directives file and also speeds up the event loops. Thirty machines, one run each, p99:
+
+| Messages/s per machine | 2,000, cold | 12,000 | 18,000 | 24,000 | 2,000, warm |
+|---|---|---|---|---|---|
+| C1 | 238 | 1,056 | 5,300 | 13,509 | 210 |
+| C2 with little inlining | 287 | 313 | 578 | 6,775 | 157 |
+| The same with the warm-up runs | 302 | 474 | 392 | 5,874 | 155 |
+
+The warm-up showed no gain and was dropped. Graal started whenever a hot mailbox had made a million calls on a node, and took
+20 to 45% of the core together with the compilation of its own code, so its threshold is now 50,000,000. With a young
+generation of 40 MiB instead of 12, collections on a hot mailbox's machines fell from up to 8% of the core to about 1%.
+A local cluster keeps C1, because it rarely lives long.
+
 ## A hot mailbox on a shared core
 
-One mailbox offered 40,000 messages/s had them all acknowledged, with a p99 of 107 to 161 ms, but its two JavaScript
-groups handled 20,000 to 26,000. The profile is flat: the interpreter's nodes, compiled by C1. Compiling sooner is
-unlikely to help in the main job, because the hottest mailboxes move to another cold node about once a second.
-
-## WAN
-
-A hot mailbox's first moves across an 80 ms link paused for 250 to 279 ms, and later ones for 85 to 112 ms. Each sender
-needed TCP, TLS and the request itself, three round trips, the first time that it met a destination loop. The source now
-names the destination in its acknowledgements from the start of the move, and the sender connects meanwhile.
-On a fresh cluster at 2,000 messages/s, the longest gap in acknowledgements was then 103 ms. At 50,000 messages/s the
-median pause fell from 537 to 280 ms, but that run also had the destination's warm-up and more time between moves.
+Release 0.1.0 handled 20,000 to 26,000 messages/s for one mailbox. Now one site can handle 61,000, of which
+50,000 for one mailbox, at a p99 of 200 to 330 ms, but with no reserve. After a move or on a slow machine a backlog forms,
+acknowledgements take 0.6 to 1 s, and the handled rate falls to about 15,000 until the hot set shifts. A profile of that state
+is flat. Its largest new item is page faults for fresh message pages, at 4% of the JVMs' time. A move then copies the backlog
+on the same core. Touching memory in advance is untried.
 
 ## Large clusters
 
-[docs/scaling.md](../docs/scaling.md) has the tables. The median latency stayed between 55 and 65 ms from 30 to 1,000
-machines. The bottlenecks were:
+[docs/scaling.md](../docs/scaling.md) has the tables, and [wan-moves.md](wan-moves.md) the moves between regions. The
+bottlenecks, in the order in which they appeared:
 
-1. **The hottest mailboxes.** They get 2.5% of the whole cluster's traffic. At 1,000 machines, 29 sites had a latency
-   above 3 s during the window, and 28 of them had sent more than 10,000 messages in some second. At 30 machines an
-   earlier build failed from 7,500 messages/s per machine, with a hottest mailbox of 5,600.
-2. **The directory's connections.** The first run on 1,000 machines passed the gate, and then deleted its mailboxes. Every
-   leader reports deletions to all eight directory shards, so each of their machines was dialled by 2,000 nodes. One that
-   we inspected had 5,141 TCP connections, the tunnels' included, sent 33,000 segments/s, and had 11% of its core left for
-   the node. It did not recover, and we lost that run's figures, which were printed only after the deletion. Now they are
-   printed before it, and an unanswered ping is repeated after a quarter of the outage, at most 10 s, instead of 0.5 s.
-   We could not repeat the test. Reconnection still backs off for only 0.1 s, and forwarding directory updates through a
-   few nodes would remove the cause.
-3. **The seeds.** The second run failed during set-up, when a device process got no answer from the three seeds for 15 s.
-   For the two reported runs each device process had two nodes of its own site as seeds. They ran on a fresh cluster, with
-   the deletion taken out of the benchmark, beside 200,000 and 400,000 idle mailboxes of the runs before.
-4. **Creation** took 22 to 34 s for 200,000 mailboxes. We did not profile it.
+1. **The hottest mailboxes.** They get 2.5% of the whole cluster's traffic. At 1,000 machines, 29 sites had a latency above
+   3 s, and 28 of them had sent more than 10,000 messages in some second. With release 0.1.0, 300 machines barely sustained
+   2,000 messages/s each; now they sustain 4,000, and 6,667 in one run of three (p99 of 1.6, 5.6 and 6.0 s). This is still the limit.
+2. **Connections to the directory and the seeds**; see [directory-relays.md](directory-relays.md). The runs on 1,000 machines
+   needed seeds in each site and a benchmark without its final deletion.
+3. **Creation.** Each directory leader must connect to every node.
+4. **Formation.** A cold seed that shares its core takes minutes to accept 2,000 nodes.
 
-Unexplained: 15% of one site's outputs stalled for 21 s. That is close to the handshake timeout of 20 s, but the stall
-also ended when the load did, so a missed wake-up is possible too.
+Outputs to one site stalled for 21 s in a run on 1,000 machines, and for 20 to 49 s in one on 300. Handler starvation has that
+signature at 23 s, but in the second run the site was idle while it waited. The virtual network had reported missing links for
+one of its machines. Two of the delays were just over the handshake timeout of 20 s, so we looked for a stuck handshake:
+7,000 TLS connections on loopback showed none, and in a later run on 300 machines the only handshakes older than 4 s were to
+nodes that had just started. The cause remains unproven.
 
 About 1% of the nodes logged that their move warm-up timed out at the start. Sixty node processes on 16 cores of one
 busy machine were exact at 20,000 messages/s with a crash, in 11.6 GiB.

@@ -12,7 +12,7 @@ destination in its acknowledgements from the start of the move, and the sender c
 ## Changes
 
 Each row adds to the one above. Figures are the longest pause in milliseconds of each run of 30 moves, 0.8 s apart, on
-four-core virtual machines with BBR. The first row had 1.5 s between moves.
+four-core virtual machines. The first row had 1.5 s between moves.
 
 | Change | 10,000 messages/s | 50,000 |
 |---|---|---|
