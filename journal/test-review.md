@@ -42,5 +42,5 @@ it returns, and only a mailbox's first consumer may start early.
 | `check_effects` (`2a11b00`) | Two groups may reach their detach in either order | The original demanded an order that is not promised. |
 | The controller probe (`14f6788`) | A move also counts as applied if it returns another site with the same epoch | As strict for a veto, and each move's destination is now checked |
 | `RandomFaults` (`7bbfc6d`) | The operator drained any destroyed machine that was not serving | Too loose: it could hide a failure of automatic repair. `aca76a3` limits it to a shard that never started. |
-| `RandomFaults` (`cf2fb3c`) | The operator trusts the disks after 90 s if a machine is lost and a voter is still in term 0 | Acceptable: a double fault, documented, that the earlier seeds could not reach |
+| `RandomFaults` (`cf2fb3c`) | The operator trusts the disks after 90 s if a machine is lost and a voter is still in term 0 | Exempts only a double fault that the earlier seeds could not reach. The limitation was not documented before. |
 | `check_availability` (`fd451a4`) | Gaps between acknowledgements instead of the duration of each flush | Too loose alone: other senders hid a stalled one. `d5cefa5` checks both. |
