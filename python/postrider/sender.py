@@ -104,7 +104,7 @@ class Sender:
             raise PostriderError("INVALID_ARGUMENT", "the sender is closed")
         channel = self._channels.get(mailbox)
         if channel is None or (not channel.bodies and channel.has_failed()):
-            if not isinstance(mailbox, str):
+            if not isinstance(mailbox, str):  # pyright: ignore[reportUnnecessaryIsInstance]
                 raise TypeError(f"mailbox is {mailbox!r}; expected a str")
             channel = self._channels[mailbox] = Channel(mailbox)
             self._schedule_channel(channel)

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a partition of the directory, which maps mailbox names to locations. */
@@ -133,16 +134,17 @@ public final class DirectoryShard implements ShardService {
             Installer termInstaller,
             Consumer<Response> responder) {
         List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
-        // A retry for which the controllers admit other names is not a duplicate.
-        long token = request.token();
+        // Refusing a copy of an applied request would make its client try again with a new token.
+        boolean isApplied = state.hasToken(computeToken(request, _ -> true));
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
-            if (failures[index] == null) {
+            if (isApplied) {
+                failures[index] = null;
+            } else if (failures[index] == null) {
                 failures[index] = termInstaller.checkCapacity(mailbox.shardId());
             }
             if (failures[index] == null) {
                 admitted.add(mailbox);
-                token = token * 0x9e3779b97f4a7c15L + index + 1;
             }
         }
         Runnable respond = () -> {
@@ -157,10 +159,22 @@ public final class DirectoryShard implements ShardService {
         if (admitted.isEmpty()) {
             getLog().confirmLeadership(respond);
         } else {
+            long token = computeToken(request, index -> failures[index] == null);
             proposeCommand(
                     new DirectoryCommand.ReserveNames(token, admitted, request.groups(), request.controller()),
                     respond);
         }
+    }
+
+    /** A retry for which the controllers admit other names is not a duplicate. */
+    private static long computeToken(DirectoryRequest.Create request, IntPredicate isAdmitted) {
+        long token = request.token();
+        for (int index = 0; index < request.mailboxes().size(); index++) {
+            if (isAdmitted.test(index)) {
+                token = token * 0x9e3779b97f4a7c15L + index + 1;
+            }
+        }
+        return token;
     }
 
     private @Nullable Failure checkNames(List<String> names) {

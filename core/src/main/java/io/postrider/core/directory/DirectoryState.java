@@ -119,6 +119,10 @@ final class DirectoryState {
                 dataShardId, new Installation(mailboxes, reservation.groups(), reservation.controller())));
     }
 
+    boolean hasToken(long token) {
+        return recentTokens.contains(token);
+    }
+
     /** Returns false if {@code token} is among the most recent ones. */
     private boolean addToken(long token) {
         boolean isNew = recentTokens.add(token);

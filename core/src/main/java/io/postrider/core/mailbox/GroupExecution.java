@@ -35,6 +35,9 @@ public abstract class GroupExecution {
     public int runLimit;
 
     public boolean awaitsAgeCommit;
+
+    /** Whether a run failed during a heap shortage, and must not be tried again yet. */
+    public boolean awaitsHeapSpace;
     /** Whether the group has been detached or has left the shard. Queues may still refer to it. */
     public boolean removed;
     /** When the timers are next examined. */
@@ -46,6 +49,7 @@ public abstract class GroupExecution {
         slot = NONE;
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;
+        awaitsHeapSpace = false;
         timerWakeMs = Long.MAX_VALUE;
     }
 

@@ -7,6 +7,7 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -97,6 +98,17 @@ final class GrowthControl {
         }
     }
 
+    /** Pauses a group that would skip its failed event during a shortage, which may be the failure's only cause. */
+    boolean postponeFailure(Group group) {
+        group.awaitsHeapSpace =
+                group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER && budget.checkSpace() != null;
+        if (group.awaitsHeapSpace) {
+            pausedMailboxes.put(group.mailbox.id, group.mailbox);
+            pauseCheck.request();
+        }
+        return group.awaitsHeapSpace;
+    }
+
     void onMailboxChanged(Mailbox mailbox) {
         chargeOutbox(mailbox, mailbox.getUndeliveredBytes());
     }
@@ -116,7 +128,12 @@ final class GrowthControl {
     private void checkPausedMailboxes() {
         List<Mailbox> mailboxes = List.copyOf(pausedMailboxes.values());
         pausedMailboxes.clear();
-        mailboxes.forEach(leadership.state.listener::onMailboxChanged);
+        for (Mailbox mailbox : mailboxes) {
+            for (Group group : mailbox.groups) {
+                group.awaitsHeapSpace = false;
+            }
+            leadership.state.listener.onMailboxChanged(mailbox);
+        }
     }
 
     private @Nullable Failure reserveElement(Mailbox mailbox, String kind, int count, long elementBytes) {

@@ -172,6 +172,7 @@ final class HandlerScheduler {
             }
             case TaskResult.Deferred _ -> {}
             case TaskResult.Preempted _ -> {
+                LanePolicy.halveRunLimit(group, task);
                 lanePolicy.recordLongRun(group);
                 rollBack(group);
                 group.laneIndex = LanePolicy.getLongRunLane(group);
@@ -210,7 +211,9 @@ final class HandlerScheduler {
         boolean isEncodingFailure = failed.completedCount() == task.runCount;
         int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
         if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
-            leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack()));
+            if (!leadership.growth.postponeFailure(group)) {
+                leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack()));
+            }
             leadership.counters.handlerFailures++;
         } else {
             group.stepStartOffset = isEncodingFailure ? group.proposedOffset : group.executedOffset + precedingRunCount;

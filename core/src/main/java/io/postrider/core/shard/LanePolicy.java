@@ -53,6 +53,13 @@ final class LanePolicy {
         }
     }
 
+    /** A preemption discards the task's completed runs, so a long task that is preempted repeatedly must shrink. */
+    static void halveRunLimit(Group group, WorkBatch.Task task) {
+        if (task.runCount / 2 > MIN_RUN_LIMIT) {
+            group.runLimit = task.runCount / 2;
+        }
+    }
+
     int selectLaneAfterCommit(Group group, Lane lane) {
         if (group.runLimit == MIN_RUN_LIMIT) {
             return Math.max(lane.index, SLOW_LANE);

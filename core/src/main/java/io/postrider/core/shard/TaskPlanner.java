@@ -47,7 +47,10 @@ final class TaskPlanner {
     /** Returns null if the group has nothing to do, or must wait for a command that will schedule it again. */
     WorkBatch.@Nullable Task planTask(Group group) {
         boolean settled = group.proposedVersion == group.version;
-        if (!group.hasWork() || group.runningLaneIndex != Group.NONE || (group.slot == Group.NONE && !settled)) {
+        if (!group.hasWork()
+                || group.awaitsHeapSpace
+                || group.runningLaneIndex != Group.NONE
+                || (group.slot == Group.NONE && !settled)) {
             return null;
         }
         Inbox inbox = group.mailbox.inbox;

@@ -82,12 +82,15 @@ public final class Locator {
     private record Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {}
 
     private final class Creation implements PendingItem {
+        /** The directory creates nothing on this shard id, but still waits for an existing mailbox of the name. */
+        private static final int WAIT_ONLY_SHARD_ID = ShardIds.CATALOG;
+
         private final MailboxSpec spec;
-        private final int shardId;
         private final RequestId requestId;
         private final Consumer<@Nullable Failure> callback;
         private Cancellable step = Cancellable.NONE;
         private int retryCount;
+        private int shardId;
 
         Creation(MailboxSpec spec, int shardId, RequestId requestId, Consumer<@Nullable Failure> callback) {
             this.spec = spec;
@@ -100,7 +103,17 @@ public final class Locator {
             step = creations.addItem(ShardIds.getDirectoryShard(spec.name()), this);
         }
 
-        void finishAttempt(@Nullable Failure failure) {
+        void finishAttempt(DirectoryResponse.NameResult result) {
+            Failure failure = result.failure();
+            if (result.location() != null) {
+                // The name is reserved. If the mailbox is deleted before the retry, that must not create it again.
+                shardId = WAIT_ONLY_SHARD_ID;
+            } else if (shardId == WAIT_ONLY_SHARD_ID
+                    && retryCount > 0
+                    && failure != null
+                    && failure.code() == ErrorCode.INVALID_ARGUMENT) {
+                failure = null;
+            }
             if (failure != null && isRetried(failure.code())) {
                 step = Backoff.DEFAULT.scheduleRetry(loop, retryCount++, this::startAttempt);
             } else {
@@ -177,7 +190,7 @@ public final class Locator {
 
         @Override
         void deliverResult(Creation item, int index, Response response) {
-            item.finishAttempt(recordResult(item.spec.name(), index, response).failure());
+            item.finishAttempt(recordResult(item.spec.name(), index, response));
         }
     }
 }

@@ -16,7 +16,10 @@ public sealed interface DirectoryResponse extends Response {
 
     record Generation(long generation) implements DirectoryResponse {}
 
-    /** One component is non-null, or neither if an earlier attempt created the mailbox and it has been deleted. */
+    /**
+     * Usually one component is non-null. Both are if the name is reserved and its shard has not responded. Neither is if an
+     * earlier attempt created the mailbox and it has been deleted.
+     */
     record NameResult(
             @Nullable MailboxLocation location, @Nullable Failure failure) {}
 }

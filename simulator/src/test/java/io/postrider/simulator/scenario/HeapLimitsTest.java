@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.simulator.engine.HandlerRuntime;
@@ -67,6 +68,31 @@ class HeapLimitsTest {
         scenario.finishAndCheck();
         assertThat(rig.state.getDeadLetters()).isEmpty();
         assertThat(alerts.getGroup("reader").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    @Test
+    void shortageTurnsNoMessageIntoADeadLetter() {
+        MailboxHistory skipping = scenario.createMailbox("skipping", scenario.getMachine(0));
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("skipping"),
+                HandlerRuntime.defineGroup("check", "version 1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER)));
+        SendStream stream = scenario.openStream("skipping");
+        scenario.waitUntilHandled("skipping");
+        SimulatedNode node = cluster.findLeader(skipping.shardId).getNode();
+        node.setLiveHeapBytes(HEAP_BYTES / 10 * 9);
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.SetTimer("alarm", 10, false));
+            }
+        });
+        scenario.sendMessages(stream, 1);
+        scenario.scheduler.runFor(5000);
+        assertThat(skipping.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(1);
+
+        node.setLiveHeapBytes(0);
+        scenario.finishAndCheck();
+        assertThat(skipping.state.getDeadLetters()).isEmpty();
+        assertThat(skipping.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(2);
     }
 
     @Test
