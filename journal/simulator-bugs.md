@@ -20,6 +20,9 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 14 | 61382 | `recover` never started. | The only seed left had an empty disk, and asked only seeds for the topology. | It also asks the catalog's voters. |
 | 15 | 96157 | One disk was lost and another machine rebooted. The leader appended the removal of the rebooted voter, and no replica could be elected, even after `recover --trust-disks`. | A late duplicate of a response made the lost voter look alive 2.7 s after its death. But any removal that leaves two voters has this risk. | A voter is removed only after its successor votes. Duplicates no longer count as responses. |
 | 16 | 87, 335, 487 (0.5%, once machines could be destroyed during other faults) | `recover --trust-disks` did not revive a shard. | The rebooted replica had an answer from the leader before that was lost, and kept waiting for its uncommitted entries. | Trusting a disk drops the answers of silent peers. |
+| 17 | 28058, 86341 | A healthy message became a dead letter (P1). | Runs that failed only because the node was short of heap counted as attempts. | During a shortage, a group that would skip waits instead. |
+| 18 | 28868 | A group with a long backlog never committed. | Each preemption discarded the task's completed runs, and the next task was as long. | A preemption halves the next task. |
+| 19 | 60147, 95227 | One `createMailbox` call created its mailbox twice, with another client's deletion in between. | After `TIMEOUT`, or a refusal of a retransmission, the client tried again with a new token. | A copy of an applied request passes admission, and a retry for a reserved name only waits. A retransmission that an overloaded directory refuses as a whole can still do this. |
 
 Bugs 9 to 14 each occurred once in more than 80,000 seeds. With one fix reverted, its scripted test fails:
 
