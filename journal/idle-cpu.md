@@ -33,6 +33,8 @@ nodes with four loops and 30,000 to 75,000 mailboxes on overloaded cores. Each r
 | Placement checks share the replication tick; a seed announces the cluster every 11 s, not every 0.7 s | 51-52 | 1.3% | Not measured alone |
 | A follower answers an idle heartbeat together with its own; settled shards skip ten checks of eleven | 35-46 | 1.0-1.1% | 1.5-1.8% |
 
+On an otherwise idle machine, alternating default runs gave 4.7, 4.5 and 4.85% before, and 3.2, 3.5 and 3.35% after.
+
 - Heartbeat periods and election timeouts are unchanged. Only the response waits, so a leader notices a one-way partition up to
   0.6 s later; its followers elect a successor as before.
 - A deferred response gives no round-trip time. Every eighth is therefore immediate, and so are all on links above 50 ms.

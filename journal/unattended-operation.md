@@ -5,7 +5,7 @@ full disk may halt a node. Current figures are in `docs/performance.md`. All run
 
 ## The hour
 
-Three suspected leaks appeared in the class histograms of the first ten minutes. None was one.
+In the first run, on commit `452c094`, three suspected leaks appeared in the class histograms of the first ten minutes. None was one.
 
 | Growing class | Bound |
 |---|---|
@@ -30,7 +30,7 @@ The table follows one node of each that was never killed. The first was trimmed 
 | Direct buffers, within the arenas | 70 / 82 / 74 | 58 / 82 / 74 |
 | Metaspace, used | 86 / 88 / 89 | 87 / 88 / 89 |
 
-Nothing leaks. Two high-water marks rise:
+We found no leak. Two high-water marks rise:
 
 - glibc keeps the largest working memory that a compiler thread has had. Each failover recompiles code and added up to
   80 MiB, while the JVM's own count of allocated bytes hardly moved. `-XX:TrimNativeHeapInterval` returns it. A trim took 2 to 305 ms
