@@ -22,7 +22,8 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 16 | 87, 335, 487 (0.5%, once machines could be destroyed during other faults) | `recover --trust-disks` did not revive a shard. | The rebooted replica had an answer from the leader before that was lost, and kept waiting for its uncommitted entries. | Trusting a disk drops the answers of silent peers. |
 | 17 | 28058, 86341 | A healthy message became a dead letter (P1). | Runs that failed only because the node was short of heap counted as attempts. | During a shortage, a group that would skip waits instead. |
 | 18 | 28868 | A group with a long backlog never committed. | Each preemption discarded the task's completed runs, and the next task was as long. | A preemption halves the next task. |
-| 19 | 60147, 95227 | One `createMailbox` call created its mailbox twice, with another client's deletion in between. | After `TIMEOUT`, or a refusal of a retransmission, the client tried again with a new token. | A copy of an applied request passes admission, and a retry for a reserved name only waits. A retransmission that an overloaded directory refuses as a whole can still do this. |
+| 19 | 60147, 95227 | One `createMailbox` call created its mailbox twice, with another client's deletion in between. | After `TIMEOUT`, or a refusal of a retransmission, the client tried again with a new token. | A copy of an applied request passes admission, and a retry for a reserved name only waits. |
+| 20 | 79259 | A new node did not join for five minutes. | Two of three seeds were gone, and each of its rare probes chose a seed at random. | It calls the seeds in turn. |
 
 Bugs 9 to 14 each occurred once in more than 80,000 seeds. With one fix reverted, its scripted test fails:
 

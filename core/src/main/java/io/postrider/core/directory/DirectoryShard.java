@@ -113,6 +113,9 @@ public final class DirectoryShard implements ShardService {
                 .toList());
         if (refusal != null) {
             responder.accept(refusal);
+        } else if (isApplied(request)) {
+            reserveNames(
+                    request, new Failure[request.mailboxes().size()], Objects.requireNonNull(installer), responder);
         } else if (getLog().isDiskFull()) {
             responder.accept(
                     new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full"));
@@ -134,8 +137,7 @@ public final class DirectoryShard implements ShardService {
             Installer termInstaller,
             Consumer<Response> responder) {
         List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
-        // Refusing a copy of an applied request would make its client try again with a new token.
-        boolean isApplied = state.hasToken(computeToken(request, _ -> true));
+        boolean isApplied = isApplied(request);
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
             if (isApplied) {
@@ -164,6 +166,11 @@ public final class DirectoryShard implements ShardService {
                     new DirectoryCommand.ReserveNames(token, admitted, request.groups(), request.controller()),
                     respond);
         }
+    }
+
+    /** Refusing a copy of an applied request would make its client try again with a new token. */
+    private boolean isApplied(DirectoryRequest.Create request) {
+        return state.hasToken(computeToken(request, _ -> true));
     }
 
     /** A retry for which the controllers admit other names is not a duplicate. */

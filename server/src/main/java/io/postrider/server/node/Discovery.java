@@ -43,7 +43,7 @@ final class Discovery {
     private static final int ADMISSION_BURST_COUNT = 32;
     private static final int MAX_ADMISSION_DELAY_MS = 60_000;
     private static final int MAX_CLAIM_COUNT = 8192;
-    /** Seeds that are all silent for this long may be overloaded, so a node then calls one at a time, ever more rarely. */
+    /** Seeds that are all silent for this long may be overloaded, so a node then calls them in turn, ever more rarely. */
     private static final int SEED_SILENCE_TIMEOUT_MS = 2000;
 
     private static final int MAX_PROBE_INTERVAL_MS = 10_000;
@@ -75,6 +75,7 @@ final class Discovery {
     private long lookupIntervalMs = MIN_LOOKUP_INTERVAL_MS;
     private long nextAdmissionMs;
     private long nextProbeMs;
+    private long probeCount;
 
     Discovery(NodeAgent agent, NodeConfig config, LoopEnvironment environment, Router router) {
         this.agent = agent;
@@ -203,7 +204,8 @@ final class Discovery {
             long intervalMs = Math.min(MAX_PROBE_INTERVAL_MS, seedSilence.getElapsedMs() / 2);
             nextProbeMs =
                     uptime.getElapsedMs() + intervalMs / 2 + loop.getRandom().nextLong(intervalMs);
-            callNode(chooseRandom(agent.getConfig().seeds()), List.of());
+            List<NodeInfo> seeds = agent.getConfig().seeds();
+            callNode(seeds.get(Math.floorMod(self.info().id() + probeCount++, seeds.size())), List.of());
         }
     }
 
