@@ -56,6 +56,56 @@ No run lost, repeated or reordered a message. All but the first finding came fro
 A wrong guess: reads that stalled for 16 s in run 2 ended just after a clock jump. The logs show that they ended with the
 return of leadership, for which moves were waiting.
 
+## Second pass
+
+Another model that had written none of the code compared the documents with the checks, and found these gaps:
+
+| Gap | Change |
+|---|---|
+| Nothing required service during a fault, so a cluster that waited for each fault to end would have passed. | `check_availability`, with single faults that outlast its 15 s bound |
+| A power loss kept the watermark in shared memory, so the restart rule never ran on all replicas at once. | Each power loss also deletes the watermark. |
+| Calls had a timeout of 240 s, so `notApplied` and `unknown` hardly occurred. | A probe with timeouts from 1 ms to 3 s |
+| No message was large enough to be fragmented, and no state stayed idle. | Messages of up to 3 MiB; 960 idle mailboxes |
+| Controllers, limits, Java handlers, control effects, `onFailover`, repeating timers, logs, plans, HTTP retries, `drain`, `recover` | 15 further checks |
+
+### Runs
+
+| Commit | Cluster | Faults | Messages | Moves | Violations |
+|---|---|---|---|---|---|
+| 2110918 to d5cefa5 | 4 or 5 local processes, 9 runs, 3 of them upgrades | 51 | 1,556,447 | 25,446 | Findings 1 to 3, and the wrong checks below |
+| 14f6788 | 6 machines | The long schedule | 6,132,857 | 2,060 | Finding 4; the HTTP probe did not run, because it lacked the default port |
+| edd1b3c | 6 machines | The long schedule | 6,833,690 | 2,418 | 0 |
+| 802ce8f, then 2a5c32b | 4 local processes | 4 reboots of all; the first is the upgrade | 318,492 | 4,625 | Only finding 1, in rounds that began on the old build |
+
+The long schedule has 16 faults in 590 s, on 12 nodes. It is the full schedule with a 3:3 partition, reboots after power losses,
+a drain, and a reboot one second after the second seed is destroyed, followed by `recover --trust-disks`. The 3:3 partition,
+the full disk, the first 35 s after the power loss of all, and the wait for `recover` count as outages. Its faults are
+nearly continuous, so there the checker only counts stale cluster and site controllers. After the power loss of all, the
+last shard acknowledged again about 45 s after the nodes were started, at 14f6788.
+
+### Findings
+
+No run lost, repeated or reordered a message.
+
+| | Finding | Cause | Resolution |
+|---|---|---|---|
+| 1 | After `ctx.deleteMailbox(x)`, `ctx.createMailbox(x)` did nothing, in most rounds and without a fault. | The delete effect ended when the deletion began. | It waits until the name is free. |
+| 2 | `planMoves` forgot traffic after 37 s. With repeated moves, 27 of 200 mailboxes lost theirs within 55 s. | Each leader sweeps at its own phase. | Documented. The check compares the plan with the reported traffic, and requires exact traffic only in short rounds. |
+| 3 | A removed cluster controller still vetoed for a second, although the catalog had a quorum. | The node's renewal waited for the frozen former leader. | A node that knows of a newer version waits 5 s. The remaining case is documented, and the check accepts it during a fault. |
+| 4 | One full disk turned a create effect, and all later effects on that name, into dead letters. | The effect did not retry `DISK_FULL`. | It retries. |
+
+Checks that were wrong:
+
+- Two groups have no order between their `onDetach` runs.
+- A move to the node from which a mailbox has failed over waits for its shard to return. It keeps the epoch and asks no
+  controller, so the probe now repeats a move until it is refused or changes the epoch.
+- `planMoves` rightly ignores a site whose nodes are all retired.
+- Python senders waited out a 3:3 partition, because all seeds were on one side. That is not the loss of one machine.
+- At a load average of 80, script senders took 10 s to start and were killed before their first call, which looked like a
+  stall of 30 s. Their lifetime now begins with their first record.
+- The first `check_failovers` matched changes of node with any later `onArrival`. It now requires the announcement before
+  the first timer that the new owner set.
+
 ## Tests that their authors changed after a failure
 
 | Test | Change | Verdict |
