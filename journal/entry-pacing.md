@@ -26,3 +26,19 @@ took 13.5 to 13.7 cores, and p99 was 177 and 613 ms in runs that also had disk s
 
 Not tried: a mailbox's first output opens a channel and binds the route, which are two more log entries in series, both
 unpaced. With 200,000 mailboxes such outputs stay frequent for minutes.
+
+## Near the peak
+
+In `peer`, wake-ups, frames and log writes still took 27% of a node's CPU time with a 10 ms interval (2,800,000 messages/s,
+368,000 per CPU second). The interval had little effect, because each new route flushed an entry.
+
+From 300,000 messages/s per shard, all commands except the steps of a move now wait for 12 ms or 512 KiB. That rate is above
+the campaign's hottest shard, so only a shard that is near the capacity of its loop pays the latency. With this, one run at
+4,800,000 messages/s handled 509,000 per CPU second, with a p50 of 46 ms and a p99 of 123 ms.
+That run was the best: later searches on another machine ended at 3,150,000 to 3,770,000 messages/s (docs/performance.md).
+
+## Under light load
+
+Confirmations of sends now join the next entry instead of making their own, and a lone message does not wait for the response to the
+one before it. By calculation this saves a tenth of the entries at 1,000 messages/s. It was measured only on a busy disk, which
+hid any gain.

@@ -18,5 +18,9 @@ One run per row, with four cores per node, on a machine whose other cores and di
 
 ## Decision
 
-Nodes with four to seven cores get the 10 ms goal and the larger young generation. `MinHeapFreeRatio` keeps its default, because
-a heap with much live data would be marked without end. The thread was dropped: it made the whole heap resident.
+Nodes with four to seven cores get the 10 ms goal and the larger young generation. A fixed low `MinHeapFreeRatio` would mark a
+heap with much live data without end; garbage-collection.md describes the adaptive one. The thread was dropped: it made the whole
+heap resident.
+
+In three alternating runs at 4,600,000 messages/s, the nodes' peak resident memory fell from 21-27 GiB to 17-19 GiB. The rate did
+not change measurably: neither variant sustained it, with cores to spare.

@@ -40,6 +40,24 @@ segment space that a shard pins, not only its own bytes.
 Jazzer ran 1,732,117 frames and 7,085 segments (60 s each) without a finding. The segment target is slow because it
 uses real files.
 
+## A saturated disk
+
+Above 4,000,000 messages/s, `peer` left a quarter of its cores idle while the disk wrote only 1.0 to 1.5 GB/s. Twelve threads
+with 256 KiB direct writes and `fdatasync` got 1.2 to 1.6 GB/s on new blocks and 2.0 to 2.4 GB/s on written ones. Each row is
+one run per variant.
+
+| Change | Evidence | Result |
+|---|---|---|
+| Direct I/O from a huge page | A write from 4 KiB pages gives the device one memory range per page | 0.19 ms per request instead of 0.52 ms, at 1.1 GB/s |
+| Snapshot chunks written 512 KiB at a time | By calculation, 40 KB chunks were over half of the requests | Requests fell from 4,700 to 3,100 a second; the rate did not rise without the huge page |
+| Both, with the pacing of entry-pacing.md | | 4,800,000 messages/s sustained, at 1.8 GB/s |
+| Entries from 128 KiB are read without read-ahead | A lagging follower caused up to 1 GB/s of reads | Read-ahead fetched 3.2 times the needed bytes in a model of these reads. No gain was shown in `peer`, where lagging followers still cause 0.5 GB/s. |
+| Preallocation in 256 KiB writes | At 1,000 messages/s, a log write could queue behind megabytes of zeros | p99 of 40 (steal time), 10.0 and 12.4 ms against 13.6, 22 and 36 ms for commit `802ce8f`; not isolated from other changes |
+| A snapshot threshold of 32 times its size (rejected) | Snapshots are a tenth of the bytes | The growing log wrote only new blocks, at 0.47 GB/s |
+
+Run headers with variable-length integers would save 7% of the bytes by calculation. They need a new command, which a node
+of the previous release could not apply, and were not built.
+
 ## Open
 
 - A follower whose own disk is filled by a backlog has no room for the snapshot that would free it. It stays behind

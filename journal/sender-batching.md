@@ -57,5 +57,22 @@ We guessed that system calls per batch explained the paced case. They did not, a
 At 20,000/s, 8 ms saved a fifth of the loop's CPU time and raised the median acknowledgement from 7.8 to 9.6 ms. Its
 effect on the servers (3.1 to 3.5 cores against 3.5 to 4.8) needs a quiet machine to confirm.
 
-Not tried: keeping messages only in their batch, and copying them to the channel on a refusal. That would remove two of
-the five objects and one copy.
+## Blocks instead of buffer objects
+
+In `peer` at 3,600,000 messages/s the generator fell behind and did not recover. Its clients had exhausted their pools of
+buffer objects, each collection promoted 300 MB in 90 to 150 ms, and the heap grew to 8 GiB. Prefetching buffers took 12% of
+the generator's CPU time, and G1's refinement threads 8.6%.
+
+| Change | Removes |
+|---|---|
+| A buffer is a position in one of eight shared arrays | Allocation, a write barrier and two cache misses per run |
+| A batch records the size of each run | Reading the messages again when they are acknowledged |
+| Queues of channels are replaced when empty | A memory fence per message |
+| One prefetching pass per reference, also to the application's listener | Serial cache misses |
+
+At 3,400,000 messages/s the generator went from 5.9 to 4.1 cores (one run each), together with a sampler without a branch
+and a faster check of scalar values. The changes were not measured separately. In the microbenchmark of apply-path.md the
+senders went from 1,190 to 658 ns per message.
+
+Not tried: keeping messages only in their batch, and copying them to the channel on a refusal. It saves a copy, but needs
+the present buffers as a second mode for exactly the overload in which speed matters.
