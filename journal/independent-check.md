@@ -75,6 +75,7 @@ Another model that had written none of the code compared the documents with the 
 | 2110918 to d5cefa5 | 4 or 5 local processes, 9 runs, 3 of them upgrades | 51 | 1,556,447 | 25,446 | Findings 1 to 3, and the wrong checks below |
 | 14f6788 | 6 machines | The long schedule | 6,132,857 | 2,060 | Finding 4; the HTTP probe did not run, because it lacked the default port |
 | edd1b3c | 6 machines | The long schedule | 6,833,690 | 2,418 | 0 |
+| 2a5c32b | 6 machines | The long schedule | 6,341,594 | 2,117 | 0. The longest wait outside an outage was 14 s. |
 | 802ce8f, then 2a5c32b | 4 local processes | 4 reboots of all; the first is the upgrade | 318,492 | 4,625 | Only finding 1, in rounds that began on the old build |
 
 The long schedule has 16 faults in 590 s, on 12 nodes. It is the full schedule with a 3:3 partition, reboots after power losses,
