@@ -59,3 +59,7 @@ The cost is that a node with four or more cores has a quarter of its heap reside
 At half the campaign's size, in single runs, p99 was 40 ms with a 10 ms goal, 35 ms with 4 ms, 42 ms with one survivor copy,
 and 32 ms with a fixed young generation of 1.8 GiB. The last paused for 54 ms during set-up and was worse in a second pair
 of runs (71 against 57 ms), so the young generation stays adaptive.
+
+G1 also applies `MinHeapFreeRatio` at the end of marking, before it frees old garbage, so each cycle expanded the heap. After ten
+minutes at full load, heaps with 0.8 GiB of live data had 4.7 to 5.5 GiB. `HeapExpansion` sets the ratio to 0 while the old
+generation is below a third of the heap; they then had 3.6 to 3.7 GiB. These are single runs, too short to show where it ends.
