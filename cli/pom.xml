@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.postrider</groupId>
     <artifactId>postrider</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>postrider-cli</artifactId>
 
@@ -27,6 +27,8 @@
   </dependencies>
 
   <build>
+    <!-- Without a version, so that bin/postrider cannot pick up a jar that another version left in target/. -->
+    <finalName>postrider-cli</finalName>
     <resources>
       <resource>
         <directory>src/main/resources</directory>
