@@ -50,4 +50,5 @@ A lookup returns a reserved name before its data shard has confirmed it. Hiding 
 
 A lease of 1 s renewed on use would be at least 2,000 requests/s at 2,000 busy nodes, more than a one-core catalog can
 answer. The lease is therefore 5 ms per node and at least 1 s, and `setController` waits that long. Assignments also carry the
-controller version, so that an idle node has the controllers on disk before the catalog fails.
+controller version, so that an idle node has the controllers on disk before the catalog fails. [controllers.md](controllers.md) covers
+the time without a lease.

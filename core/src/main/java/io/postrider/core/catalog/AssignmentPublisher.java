@@ -8,6 +8,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,9 +35,13 @@ final class AssignmentPublisher {
     /** The nodes that are queued, being called, or waiting for a retry. */
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
 
+    /** A node confirms an assignment only after it has saved the controllers of that assignment. */
+    private final Long2LongOpenHashMap savedControllerVersions = new Long2LongOpenHashMap();
+
     private List<CatalogCommand.Delivery> unconfirmed = new ArrayList<>();
     private Cancellable confirmationTimer = Cancellable.NONE;
     private int callCount;
+    private boolean isStopped;
 
     private static final class Attempt {
         int failureCount;
@@ -58,7 +63,28 @@ final class AssignmentPublisher {
         sendQueued();
     }
 
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    boolean hasSavedControllers(long nodeId, long controllerVersion) {
+        return savedControllerVersions.get(nodeId) >= controllerVersion;
+    }
+
+    /** Also reaches the nodes that gave their confirmation to an earlier leader. */
+    void requestConfirmations(long controllerVersion) {
+        for (NodeRecord node : state.listNodes()) {
+            long nodeId = node.getInfo().id();
+            if (!node.hasLeft() && !hasSavedControllers(nodeId, controllerVersion)) {
+                enqueueNode(nodeId);
+                resetBackoff(nodeId);
+            }
+        }
+        sendQueued();
+    }
+
     void stop() {
+        isStopped = true;
         confirmationTimer.cancel();
         attempts.values().forEach(attempt -> attempt.pending.cancel());
     }
@@ -94,6 +120,9 @@ final class AssignmentPublisher {
                     CALL_TIMEOUT_MS,
                     response -> {
                         callCount--;
+                        if (!(response instanceof Failure)) {
+                            savedControllerVersions.put(nodeId, assignment.controllerVersion());
+                        }
                         onResponse(nodeId, attempt, assignment.version(), response);
                         sendQueued();
                     });

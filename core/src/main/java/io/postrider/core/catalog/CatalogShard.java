@@ -132,21 +132,21 @@ public final class CatalogShard implements ShardService {
             responder.accept(refusal);
             return;
         }
-        Runnable awaitLeases = () ->
-                context.loop().schedule(getLeaseMs(), TimeUnit.MILLISECONDS, () -> responder.accept(Response.DONE));
+        AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
+        Runnable startRollout =
+                () -> new ControllerRollout(context.loop(), state, termPublisher, responder).start(getLeaseMs());
         String source = request.source();
         if (source == null) {
-            enqueueUpdate(request, awaitLeases);
+            enqueueUpdate(request, startRollout);
             return;
         }
         // A controller that does not compile would refuse everything. Calling an absent hook only compiles it.
-        AssignmentPublisher termPublisher = publisher;
         evaluator.evaluate(List.of(new ControllerEvaluator.Call(source, "compileOnly", Map.of())), reasons -> {
             String reason = reasons.getFirst();
             if (reason != null) {
                 responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, reason));
             } else if (publisher == termPublisher) {
-                enqueueUpdate(request, awaitLeases);
+                enqueueUpdate(request, startRollout);
             }
         });
     }

@@ -7,7 +7,6 @@ import io.postrider.protocol.cluster.ControllerSet.Controller;
 import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.cluster.Topology.NodeEntry;
 import io.postrider.protocol.codec.Codec;
 import java.util.ArrayList;
@@ -248,8 +247,7 @@ final class CatalogState {
     private void invalidateAssignment(long nodeId) {
         NodeRecord node = getNode(nodeId);
         // A node that has left needs only the assignment that tells it so.
-        boolean hasLeft = !node.isActive() && node.entry().state() != Topology.NodeState.DRAINING;
-        if (node.assignmentVersion() != version && !hasLeft) {
+        if (node.assignmentVersion() != version && !node.hasLeft()) {
             nodes.put(nodeId, new NodeRecord(node.entry(), node.entryVersion(), version, false));
             assignmentListener.accept(nodeId);
         }

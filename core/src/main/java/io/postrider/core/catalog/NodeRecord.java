@@ -16,6 +16,10 @@ record NodeRecord(Topology.NodeEntry entry, long entryVersion, long assignmentVe
         return entry.info();
     }
 
+    boolean hasLeft() {
+        return !isActive() && entry.state() != Topology.NodeState.DRAINING;
+    }
+
     boolean isActive() {
         return entry.state() == Topology.NodeState.ACTIVE;
     }

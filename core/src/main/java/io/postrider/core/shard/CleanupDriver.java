@@ -3,7 +3,6 @@ package io.postrider.core.shard;
 import io.postrider.core.state.ChannelClosure;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
-import io.postrider.core.state.Sweeper;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -15,12 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Reclaims replicated state: tells the directory of moves and deletions, closes unused channels, and sweeps. */
+/** Reclaims replicated state: tells the directory of moves and deletions, and closes unused channels. */
 final class CleanupDriver {
     private static final long BATCH_DELAY_MS = 2;
     private static final int MAX_BATCH_SIZE = 2048;
-    /** Bounds the time for which deferred sweeps occupy the event loop. */
-    private static final int MAX_SWEPT_MAILBOXES = 1 << 15;
 
     private final Leadership leadership;
     private final Map<Integer, DirectoryBatch> batches = new TreeMap<>();
@@ -31,7 +28,6 @@ final class CleanupDriver {
     CleanupDriver(Leadership leadership) {
         this.leadership = leadership;
         flush = new DeferredTask(leadership, BATCH_DELAY_MS, this::sendBatches);
-        scheduleSweep(leadership.context.loop().getRandom().nextInt(Sweeper.BUCKET_COUNT));
     }
 
     void releaseDeparture(Departure departure) {
@@ -88,18 +84,5 @@ final class CleanupDriver {
                         batch.callbacks().forEach(Runnable::run);
                     }
                 });
-    }
-
-    /** An idle shard collects its sweeps, which saves fsyncs and heartbeats. Their order in the log is unchanged. */
-    private void scheduleSweep(int bucket) {
-        leadership.schedule(leadership.context.settings().sweepPeriodMs() / Sweeper.BUCKET_COUNT, () -> {
-            int mailboxCount = leadership.state.getMailboxes().size();
-            if (mailboxCount > 0) {
-                int maxCount =
-                        Math.min(Sweeper.BUCKET_COUNT, Sweeper.BUCKET_COUNT * MAX_SWEPT_MAILBOXES / mailboxCount);
-                leadership.defer(new Command.Sweep(bucket), maxCount);
-            }
-            scheduleSweep((bucket + 1) % Sweeper.BUCKET_COUNT);
-        });
     }
 }

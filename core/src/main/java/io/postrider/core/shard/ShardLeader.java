@@ -27,6 +27,7 @@ final class ShardLeader implements ShardListener {
     private final MoveDriver moves;
     private final ArrivalServer arrivals;
     private final CleanupDriver cleanup;
+    private final SweepDriver sweeps;
     private final AppendServer appends;
     private final OperationServer operations;
     private final ShardReporter reporter;
@@ -38,6 +39,7 @@ final class ShardLeader implements ShardListener {
         timers = new TimerDriver(leadership);
         outboxes = new OutboxDriver(leadership);
         cleanup = new CleanupDriver(leadership);
+        sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, cleanup);
         arrivals = new ArrivalServer(leadership, moves);
         reporter = new ShardReporter(leadership, moves);
@@ -79,7 +81,10 @@ final class ShardLeader implements ShardListener {
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.Install install -> leadership.propose(new Command.InstallMailboxes(install), 0, responder);
             case DataRequest.Reserve reserve -> arrivals.onReserve(reserve, responder);
-            case DataRequest.CopyChunk chunk -> arrivals.onChunk(chunk, responder);
+            case DataRequest.CopyChunk chunk -> {
+                sweeps.sweepIfDue();
+                arrivals.onChunk(chunk, responder);
+            }
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
         }
     }

@@ -14,6 +14,7 @@ import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.HexFormat;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,7 +249,9 @@ public class ClusterClient {
         return runner.runCall("setController", options, call -> {
             Arguments.checkCode(List.of(), source, getCachedLimits());
             call.setAbortHandler(failure -> new PostriderException(failure, true));
-            call.setStep(new ClusterAdmin(router).setController(scope.site(), source, call::finish));
+            Consumer<String> explainTimeout = waitReason -> call.setAbortHandler(failure ->
+                    new PostriderException(new Failure(failure.code(), failure.message() + ": " + waitReason), true));
+            call.setStep(new ClusterAdmin(router).setController(scope.site(), source, explainTimeout, call::finish));
         });
     }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operator's cluster-wide calls. Each is retried until it is answered or cancelled, on the router's event loop. */
 public final class ClusterAdmin {
-    private static final int DRAIN_POLL_INTERVAL_MS = 200;
+    private static final int POLL_INTERVAL_MS = 200;
 
     private final Router router;
     private final Consumer<Failure> refusalListener;
@@ -46,9 +46,16 @@ public final class ClusterAdmin {
         return collectReports(false, builder -> callback.accept(builder.listNodes()));
     }
 
-    /** Sets the controller of {@code site}, or of the cluster if it is null. A null {@code source} removes it. */
+    /**
+     * Sets the controller of {@code site}, or of the cluster if it is null. A null {@code source} removes it.
+     *
+     * @param waitReasonListener receives the reason each time the catalog reports that the change is incomplete
+     */
     public Cancellable setController(
-            @Nullable String site, @Nullable String source, Consumer<@Nullable Failure> callback) {
+            @Nullable String site,
+            @Nullable String source,
+            Consumer<String> waitReasonListener,
+            Consumer<@Nullable Failure> callback) {
         if (ControllerSet.CLUSTER_SCOPE.equals(site)) {
             Failure failure = new Failure(ErrorCode.INVALID_ARGUMENT, "site name is empty");
             return router.getLoop().schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(failure));
@@ -61,7 +68,7 @@ public final class ClusterAdmin {
                         .version();
                 Request request = new ClusterRequest.PutController(
                         Objects.requireNonNullElse(site, ControllerSet.CLUSTER_SCOPE), source, baseVersion);
-                slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, request, finish));
+                putController(slot, request, waitReasonListener, finish);
             } else {
                 finish.accept(response);
             }
@@ -107,6 +114,22 @@ public final class ClusterAdmin {
         return slot;
     }
 
+    private void putController(
+            CancellableSlot slot, Request request, Consumer<String> waitReasonListener, Consumer<Response> callback) {
+        slot.setStep(router.callShard(ShardIds.CATALOG, request, response -> {
+            if (response instanceof Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
+                waitReasonListener.accept(failure.message());
+                slot.setStep(router.getLoop()
+                        .schedule(
+                                POLL_INTERVAL_MS,
+                                TimeUnit.MILLISECONDS,
+                                () -> putController(slot, request, waitReasonListener, callback)));
+            } else {
+                callback.accept(response);
+            }
+        }));
+    }
+
     private void pollDrain(
             CancellableSlot slot,
             ClusterRequest.DrainNodes request,
@@ -119,7 +142,7 @@ public final class ClusterAdmin {
             }
             slot.setStep(router.getLoop()
                     .schedule(
-                            DRAIN_POLL_INTERVAL_MS,
+                            POLL_INTERVAL_MS,
                             TimeUnit.MILLISECONDS,
                             () -> pollDrain(slot, request, listener, callback)));
             listener.accept(remainingCount);

@@ -62,7 +62,7 @@ public sealed interface ClusterRequest extends Request {
     /** Paxos phase 1 among the seeds if {@code founders} is empty, else phase 2. Answered with {@code FoundingVote}. */
     record ProposeFounders(long ballot, List<Topology.NodeEntry> founders) implements ClusterRequest {}
 
-    /** From the catalog's leader to a node whose assignment has changed. */
+    /** From the catalog's leader to a node whose assignment has changed. Refused until the node has saved its controllers. */
     record Assign(Assignment assignment) implements ClusterRequest {}
 
     /** Answered with the {@code PlanResult} that the node has for the addressed shard. */
@@ -86,11 +86,11 @@ public sealed interface ClusterRequest extends Request {
     /** Abandons a shard that is not established, and gives its owner a new one with these first followers. */
     record RecreateShard(int shardId, List<Long> followerIds) implements CatalogRequest {}
 
-    /** Answered with {@code ControllerLease}. */
+    /** Answered with {@code ControllerLease}. If it is addressed to another shard, the node answers from its own copy. */
     record GetControllers(long knownVersion) implements CatalogRequest {}
 
     /**
-     * Sets or removes a controller, and is answered after all earlier leases have expired.
+     * Sets or removes a controller, and is answered once every shard applies the change.
      *
      * @param baseVersion a version read after the call began. A later change of the same scope wins.
      */

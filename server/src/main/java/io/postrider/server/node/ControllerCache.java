@@ -14,76 +14,117 @@ import java.util.function.Consumer;
 
 /**
  * The process's copy of the cluster and site controllers, saved on disk. It is current while its lease lasts, and the
- * lease is renewed only on use. If the catalog does not answer quickly, the copy is used as it is.
+ * lease is renewed only on use. Without a lease, {@link ControllerQuorum} brings it up to date.
  */
 final class ControllerCache {
     private static final Codec<ControllerSet> CODEC = Codec.of(ControllerSet.class);
     private static final int RENEWAL_TIMEOUT_MS = 250;
 
-    /** Applies once the catalog has announced a newer version. It covers one call to a silent catalog replica. */
-    private static final int STALE_RENEWAL_TIMEOUT_MS = 5000;
-
     private final CatalogClient catalog;
     private final EventLoop loop;
     private final StateFile<ControllerSet> file;
     private final CacheRefresher refresher;
+
+    private volatile Copy copy;
     private volatile Lease lease;
-    private long version;
     private long requiredVersion;
 
-    private record Lease(Map<String, String> sourcesBySite, long renewAtNs, long expiresAtNs) {}
+    private record Copy(ControllerSet controllers, Map<String, String> sourcesBySite) {}
+
+    private record Lease(long renewAtNs, long expiresAtNs) {
+        boolean isValidAt(long timeNs) {
+            return timeNs - expiresAtNs < 0;
+        }
+    }
 
     ControllerCache(CatalogClient catalog, LoopEnvironment environment) {
         this.catalog = catalog;
         loop = environment.loop();
         file = new StateFile<>(environment, "controllers", CODEC);
-        refresher = new CacheRefresher(loop, this::renewLease, () -> version < requiredVersion);
-        ControllerSet saved = Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY);
-        version = saved.version();
-        lease = new Lease(indexSources(saved), loop.getNanoTime(), loop.getNanoTime());
+        copy = indexSources(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
+        lease = new Lease(loop.getNanoTime(), loop.getNanoTime());
+        refresher = new CacheRefresher(loop, this::renewLease, () -> getVersion() < requiredVersion);
+    }
+
+    long getVersion() {
+        return copy.controllers().version();
+    }
+
+    Map<String, String> getSourcesBySite() {
+        return copy.sourcesBySite();
+    }
+
+    /** Returns whether the copy has reached {@code version}, and starts to fetch it if not. Call it on loop 0. */
+    boolean requireVersion(long version) {
+        requiredVersion = version;
+        refresher.catchUp();
+        return getVersion() >= version;
     }
 
     /** Call it on loop 0. */
-    void requireVersion(long controllerVersion) {
-        requiredVersion = controllerVersion;
-        refresher.catchUp();
+    boolean hasSaved(long version) {
+        return Objects.requireNonNullElse(file.getDurableValue(), ControllerSet.EMPTY)
+                        .version()
+                >= version;
     }
 
-    /** Reports the sources by site on {@code callerLoop}, inside the call while the lease lasts. */
-    void readSources(EventLoop callerLoop, Consumer<Map<String, String>> callback) {
+    /**
+     * Reports on {@code callerLoop} whether the copy has every change that was complete before this call. While the lease
+     * lasts, it reports inside the call.
+     */
+    void checkLease(EventLoop callerLoop, Consumer<Boolean> callback) {
         Lease current = lease;
         long nowNs = callerLoop.getNanoTime();
-        if (nowNs - current.expiresAtNs() >= 0) {
+        if (!current.isValidAt(nowNs)) {
             loop.execute(() -> refresher.awaitFetch(
-                    version < requiredVersion ? STALE_RENEWAL_TIMEOUT_MS : RENEWAL_TIMEOUT_MS,
-                    () -> callerLoop.execute(() -> callback.accept(lease.sourcesBySite()))));
+                    RENEWAL_TIMEOUT_MS, () -> callerLoop.execute(() -> callback.accept(lease.isValidAt(nowNs)))));
             return;
         }
         if (nowNs - current.renewAtNs() >= 0) {
             loop.execute(refresher::startFetch);
         }
-        callback.accept(current.sourcesBySite());
+        callback.accept(true);
+    }
+
+    /** Answers another node, which gets no lease. */
+    ClusterResponse.ControllerLease readCopy(long knownVersion) {
+        ControllerSet controllers = copy.controllers();
+        return new ClusterResponse.ControllerLease(controllers.version() > knownVersion ? controllers : null, 0);
+    }
+
+    /** Adopts another node's copy if it is newer, and then runs {@code onDone} on {@code callerLoop}. */
+    void offerCopy(ControllerSet controllers, EventLoop callerLoop, Runnable onDone) {
+        loop.execute(() -> {
+            if (controllers.version() > getVersion()) {
+                replaceCopy(controllers);
+            }
+            callerLoop.execute(onDone);
+        });
     }
 
     private void renewLease(Consumer<Boolean> callback) {
         long sentAtNs = loop.getNanoTime();
-        catalog.callCatalog(new ClusterRequest.GetControllers(version), response -> {
+        long knownVersion = getVersion();
+        catalog.callCatalog(new ClusterRequest.GetControllers(knownVersion), response -> {
             if (response instanceof ClusterResponse.ControllerLease grant) {
-                Map<String, String> sources = lease.sourcesBySite();
                 ControllerSet controllers = grant.controllers();
-                if (controllers != null) {
-                    version = controllers.version();
-                    sources = indexSources(controllers);
-                    file.writeValue(controllers);
+                // The catalog's version is lower after a loss of data, or if a peer has meanwhile supplied a newer one.
+                if (controllers != null && (getVersion() == knownVersion || controllers.version() > getVersion())) {
+                    replaceCopy(controllers);
                 }
                 long durationNs = TimeUnit.MILLISECONDS.toNanos(grant.leaseMs());
-                lease = new Lease(sources, sentAtNs + durationNs / 2, sentAtNs + durationNs);
+                lease = new Lease(sentAtNs + durationNs / 2, sentAtNs + durationNs);
             }
             callback.accept(!(response instanceof Failure));
         });
     }
 
-    private static Map<String, String> indexSources(ControllerSet controllers) {
+    private void replaceCopy(ControllerSet controllers) {
+        copy = indexSources(controllers);
+        file.writeValue(controllers);
+    }
+
+    private static Copy indexSources(ControllerSet controllers) {
         Map<String, String> sourcesBySite = new HashMap<>();
         for (ControllerSet.Controller controller : controllers.controllers()) {
             String source = controller.source();
@@ -91,6 +132,6 @@ final class ControllerCache {
                 sourcesBySite.put(controller.site(), source);
             }
         }
-        return sourcesBySite;
+        return new Copy(controllers, sourcesBySite);
     }
 }

@@ -12,19 +12,26 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the cluster's, the site's and the mailbox's controller for each check of one event loop. */
-record ControllerPolicy(ControllerCache cache, EventLoop loop, ControllerEvaluator evaluator) implements PolicyService {
+/** Runs the cluster's, the site's and the mailbox's controller for each check of one shard. */
+record ControllerPolicy(ControllerCache cache, ControllerQuorum quorum, EventLoop loop, ControllerEvaluator evaluator)
+        implements PolicyService {
     @Override
     public void check(List<Check> checks, Consumer<List<@Nullable String>> callback) {
         if (checks.isEmpty()) {
             callback.accept(List.of());
-        } else {
-            cache.readSources(loop, sourcesBySite -> evaluateChecks(checks, sourcesBySite, callback));
+            return;
         }
+        cache.checkLease(loop, isCurrent -> {
+            if (isCurrent) {
+                evaluateChecks(checks, callback);
+            } else {
+                quorum.readControllers(() -> evaluateChecks(checks, callback));
+            }
+        });
     }
 
-    private void evaluateChecks(
-            List<Check> checks, Map<String, String> sourcesBySite, Consumer<List<@Nullable String>> callback) {
+    private void evaluateChecks(List<Check> checks, Consumer<List<@Nullable String>> callback) {
+        Map<String, String> sourcesBySite = cache.getSourcesBySite();
         List<ControllerEvaluator.Call> calls = new ArrayList<>();
         IntArrayList checkIndexes = new IntArrayList();
         String clusterSource = sourcesBySite.get(ControllerSet.CLUSTER_SCOPE);

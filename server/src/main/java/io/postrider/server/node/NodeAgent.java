@@ -8,11 +8,13 @@ import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ReportCollector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
@@ -126,7 +128,6 @@ final class NodeAgent {
 
     void onAssignmentChanged(Assignment assignment) {
         topology.requireVersion(assignment.mirrorVersion());
-        controllers.requireVersion(assignment.controllerVersion());
         Membership catalogMembership = assignment.systemShards().getFirst();
         discovery.learnCatalog(catalogMembership);
         catalogMembership.voters().forEach(addresses::offerAddress);
@@ -162,12 +163,17 @@ final class NodeAgent {
                 responder.accept(new ClusterResponse.Discovered(discovery.getContact(), List.of(), 0));
             case ClusterRequest.ProposeFounders proposal ->
                 discovery.getFormation().onProposal(proposal, responder);
-            case ClusterRequest.Assign assign -> {
-                registration.onAssignment(assign.assignment());
-                responder.accept(Response.DONE);
-            }
+            case ClusterRequest.Assign assign -> responder.accept(onAssign(assign.assignment()));
             default -> responder.accept(Refusals.createWrongShardFailure(request, ShardIds.CATALOG));
         }
+    }
+
+    private Response onAssign(Assignment assignment) {
+        return registration.offerAssignment(assignment) && controllers.hasSaved(assignment.controllerVersion())
+                ? Response.DONE
+                : new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "controller version " + assignment.controllerVersion() + " is not yet saved");
     }
 
     void collectReport(boolean isDetailed, Consumer<NodeReport> callback) {

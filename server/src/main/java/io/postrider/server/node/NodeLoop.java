@@ -177,9 +177,10 @@ final class NodeLoop implements HostListener {
     @Override
     public StateMachine onReplicaCreated(Replica replica) {
         int shardId = replica.getShardId();
-        ShardService service = factory.decorateService(shardId, createService(shardId));
+        ControllerQuorum controllers = new ControllerQuorum(agent, router, replica);
+        ShardService service = factory.decorateService(shardId, createService(shardId, controllers));
         service.start(replica);
-        ShardSupervisor supervisor = new ShardSupervisor(this, replica, service);
+        ShardSupervisor supervisor = new ShardSupervisor(this, replica, service, controllers);
         supervisors.put(shardId, supervisor);
         supervisor.scheduleCheck();
         if (shardId == ShardIds.CATALOG) {
@@ -188,14 +189,14 @@ final class NodeLoop implements HostListener {
         return supervisor.getShard();
     }
 
-    private ShardService createService(int shardId) {
+    private ShardService createService(int shardId, ControllerQuorum controllers) {
         ShardContext context = new ShardContext(
                 shardId,
                 config.node(),
                 environment.loop(),
                 router,
                 environment.engine(),
-                new ControllerPolicy(agent.getControllers(), environment.loop(), environment.evaluator()),
+                new ControllerPolicy(agent.getControllers(), controllers, environment.loop(), environment.evaluator()),
                 environment.pages(),
                 config.validator(),
                 config.settings().shard());

@@ -84,14 +84,19 @@ final class Registration {
         Assignment saved = assignment;
         if (saved != null) {
             applyAssignment(saved);
+            agent.getControllers().requireVersion(saved.controllerVersion());
         }
         sendJoin(saved == null ? 0 : saved.entryVersion());
     }
 
-    void onAssignment(Assignment received) {
+    /** Returns false, and fetches the assignment's controllers, if the node lacks them. The sender must then repeat it. */
+    boolean offerAssignment(Assignment received) {
+        if (!agent.getControllers().requireVersion(received.controllerVersion())) {
+            return false;
+        }
         Assignment current = assignment;
         if (current != null && current.version() >= received.version()) {
-            return;
+            return true;
         }
         if (current == null || current.entry().state() != received.entry().state()) {
             LOGGER.info(
@@ -105,6 +110,7 @@ final class Registration {
         if (!isJoining && !isRegistered(received)) {
             scheduleJoin(received.entryVersion());
         }
+        return true;
     }
 
     private void applyAssignment(Assignment current) {
@@ -125,11 +131,11 @@ final class Registration {
         isJoining = true;
         agent.getCatalog()
                 .callCatalog(new ClusterRequest.Join(config.node(), config.process(), entryVersion), response -> {
-                    if (!(response instanceof ClusterResponse.Joined(Assignment received))) {
+                    if (!(response instanceof ClusterResponse.Joined(Assignment received))
+                            || !offerAssignment(received)) {
                         scheduleJoin(entryVersion);
                         return;
                     }
-                    onAssignment(received);
                     Assignment newest = Objects.requireNonNull(assignment);
                     isJoining = false;
                     if (!isRegistered(newest)) {

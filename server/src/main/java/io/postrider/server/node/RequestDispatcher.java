@@ -54,6 +54,9 @@ final class RequestDispatcher implements Network.Receiver {
 
     private void dispatchClusterRequest(int shardId, ClusterRequest request, Role role, Consumer<Response> responder) {
         switch (request) {
+            case ClusterRequest.GetControllers get
+            when shardId != ShardIds.CATALOG ->
+                responder.accept(agent.getControllers().readCopy(get.knownVersion()));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, role, responder);
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,

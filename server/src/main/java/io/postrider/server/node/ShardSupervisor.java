@@ -41,6 +41,7 @@ final class ShardSupervisor {
     private final Replica replica;
     private final ShardService service;
     private final HostedShard shard;
+    private final ControllerQuorum controllers;
     private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
     private @Nullable ShardPlan plan;
@@ -58,10 +59,11 @@ final class ShardSupervisor {
     private boolean isReporting;
     private boolean isClosed;
 
-    ShardSupervisor(NodeLoop loop, Replica replica, ShardService service) {
+    ShardSupervisor(NodeLoop loop, Replica replica, ShardService service, ControllerQuorum controllers) {
         this.loop = loop;
         this.replica = replica;
         this.service = service;
+        this.controllers = controllers;
         agent = loop.getAgent();
         eventLoop = loop.getRouter().getLoop();
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
@@ -195,9 +197,12 @@ final class ShardSupervisor {
             planAge.restart();
             NodeInfo leader = replica.getLeader();
             isPlanReached = plan != null && leader != null && plan.isReachedBy(replica.getMembership(), leader.id());
-        } else if (planAge.getElapsedMs() >= PLAN_QUERY_INTERVAL_MS) {
-            planAge.restart();
-            queryPlan();
+        } else {
+            controllers.ensureFirstRead();
+            if (planAge.getElapsedMs() >= PLAN_QUERY_INTERVAL_MS) {
+                planAge.restart();
+                queryPlan();
+            }
         }
         if (replica.getShardId() == ShardIds.CATALOG) {
             agent.reportCatalogMembership(replica.getMembership());

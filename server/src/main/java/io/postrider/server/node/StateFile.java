@@ -22,6 +22,7 @@ final class StateFile<T> {
     private final Codec<T> codec;
     private final List<Runnable> callbacks = new ArrayList<>();
     private @Nullable T waitingValue;
+    private @Nullable T durableValue;
     private boolean isWriting;
 
     StateFile(LoopEnvironment environment, String name, Codec<T> codec) {
@@ -35,11 +36,18 @@ final class StateFile<T> {
     T readValue() {
         try {
             Slice content = file.read();
-            return content == null ? null : codec.decode(content);
+            durableValue = content == null ? null : codec.decode(content);
+            return durableValue;
         } catch (IOException exception) {
             LOGGER.warn("Ignoring a cache: {}", exception.getMessage());
             return null;
         }
+    }
+
+    /** Returns the value that was last read or completely written. */
+    @Nullable
+    T getDurableValue() {
+        return durableValue;
     }
 
     void writeValue(T value) {
@@ -66,6 +74,7 @@ final class StateFile<T> {
             try {
                 file.write(codec.encode(value));
                 environment.loop().execute(() -> {
+                    durableValue = value;
                     coveredCallbacks.forEach(Runnable::run);
                     finishWrite();
                 });

@@ -27,18 +27,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
     private static final int DIRECTORY_SHARD = ShardIds.getDirectoryShard("rig");
 
     private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
 
-    @Test
-    void controllerAppliesOnEveryNodeOnceItIsSet() {
-        // Only the lease remains to make the caches current.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void controllerAppliesOnEveryNodeOnceItIsSet(int machineIndex) {
+        // Only the lease remains to make this machine's cache current. The others must confirm the change.
         fixture.cluster
                 .getNetwork()
-                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                .addFilter((_, destination, type, frame, _) -> type != FrameType.REQUEST
+                        || destination.getNodeId()
+                                != ClusterFixture.getInfo(fixture.getMachine(machineIndex))
+                                        .id()
                         || !(RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.Assign));
         fixture.await(fixture.getOperator().setController(ControllerScope.ofSite("other"), "allowCreate"));
         for (ControllerScope scope : List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"))) {

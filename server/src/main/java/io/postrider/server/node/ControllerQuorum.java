@@ -1,0 +1,140 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.cluster.ControllerSet;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.replication.api.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Updates the node's controllers from a majority of one shard's voters, for use while the catalog does not answer.
+ *
+ * <p>A change of controllers completes only when every such majority includes a node that has saved it. The read thus
+ * finds each completed change, and needs only the nodes that the shard needs anyway. See journal/controllers.md.
+ */
+final class ControllerQuorum {
+    private static final int CALL_TIMEOUT_MS = 3000;
+    private static final int RETRY_DELAY_MS = 200;
+
+    private final NodeAgent agent;
+    private final Router router;
+    private final Replica replica;
+
+    private List<Runnable> queuedCallbacks = new ArrayList<>();
+    private boolean isReading;
+    private boolean hasRead;
+
+    ControllerQuorum(NodeAgent agent, Router router, Replica replica) {
+        this.agent = agent;
+        this.router = router;
+        this.replica = replica;
+    }
+
+    /** Runs {@code onCurrent} after a read that starts after this call. A read is repeated only while the replica leads. */
+    void readControllers(Runnable onCurrent) {
+        queuedCallbacks.add(onCurrent);
+        startRound();
+    }
+
+    /** Keeps a replica that was added without the catalog from weakening its shard's majorities. */
+    void ensureFirstRead() {
+        if (!hasRead
+                && !isReading
+                && replica.getShardId() != ShardIds.CATALOG
+                && replica.getMembership().version() > Membership.INITIAL_VERSION) {
+            readControllers(() -> hasRead = true);
+        }
+    }
+
+    private void startRound() {
+        if (isReading || queuedCallbacks.isEmpty()) {
+            return;
+        }
+        isReading = true;
+        List<NodeInfo> voters = replica.getMembership().voters();
+        Round round = new Round(queuedCallbacks, voters.size());
+        queuedCallbacks = new ArrayList<>();
+        ClusterRequest request =
+                new ClusterRequest.GetControllers(agent.getControllers().getVersion());
+        for (NodeInfo voter : voters) {
+            if (isSelf(voter)) {
+                round.answerCount++;
+            } else {
+                router.callNode(
+                        agent.getAddresses().resolveNode(voter),
+                        replica.getShardId(),
+                        request,
+                        CALL_TIMEOUT_MS,
+                        round::onResponse);
+            }
+        }
+        router.getLoop().execute(round::checkQuorum);
+    }
+
+    private void startNextRound() {
+        isReading = false;
+        startRound();
+    }
+
+    private boolean isSelf(@Nullable NodeInfo node) {
+        return node != null && node.id() == agent.getConfig().node().id();
+    }
+
+    private final class Round {
+        private final List<Runnable> callbacks;
+        private final int voterCount;
+
+        private int answerCount;
+        private int failureCount;
+        private boolean isFinished;
+
+        Round(List<Runnable> callbacks, int voterCount) {
+            this.callbacks = callbacks;
+            this.voterCount = voterCount;
+        }
+
+        /** A node of release 0.2.0 answers {@code NotLeader}. That counts, so that an upgrade keeps the shard available. */
+        void onResponse(Response response) {
+            ControllerSet newer = response instanceof ClusterResponse.ControllerLease copy ? copy.controllers() : null;
+            if (newer != null) {
+                agent.getControllers().offerCopy(newer, router.getLoop(), this::countAnswer);
+            } else if (response instanceof Failure) {
+                failureCount++;
+                checkQuorum();
+            } else {
+                countAnswer();
+            }
+        }
+
+        private void countAnswer() {
+            answerCount++;
+            checkQuorum();
+        }
+
+        void checkQuorum() {
+            if (isFinished) {
+                return;
+            }
+            if (2 * answerCount > voterCount) {
+                isFinished = true;
+                startNextRound();
+                callbacks.forEach(Runnable::run);
+            } else if (2 * failureCount >= voterCount) {
+                isFinished = true;
+                if (isSelf(replica.getLeader())) {
+                    queuedCallbacks.addAll(0, callbacks);
+                }
+                router.getLoop().schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, ControllerQuorum.this::startNextRound);
+            }
+        }
+    }
+}

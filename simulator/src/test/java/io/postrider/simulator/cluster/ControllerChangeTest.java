@@ -1,0 +1,164 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ControllerSet;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.harness.ObservedReplica;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A request that starts after {@code setController} has returned never meets an earlier cluster or site controller. */
+class ControllerChangeTest {
+    private final ClusterFixture fixture = new ClusterFixture(1, 1, 1);
+    private final SimulatedCluster cluster = fixture.cluster;
+    private final Set<Long> disconnectedIds = new HashSet<>();
+
+    /** The replicas of a data shard, leader first. None of them leads the catalog. */
+    private List<SimulatedMachine> voters;
+
+    private int shardId;
+    private int groupCount;
+
+    @BeforeEach
+    void startCluster() {
+        fixture.setSeeds(fixture.addSite("site-0", 5).subList(0, 3));
+        cluster.startMachines();
+        fixture.waitUntilSettled();
+        SimulatedMachine catalogLeader = getLeaderMachine(ShardIds.CATALOG);
+        shardId = cluster.groupReplicasByShard().keySet().stream()
+                .filter(id -> ShardIds.isDataShard(id)
+                        && !fixture.listReplicaMachines(id).contains(catalogLeader))
+                .findFirst()
+                .orElseThrow();
+        voters = fixture.listReplicaMachines(shardId).stream()
+                .sorted(Comparator.comparing(machine -> machine != getLeaderMachine(shardId)))
+                .toList();
+        fixture.await(fixture.getOperator()
+                .createMailbox("rig", Target.ofMachine(voters.getFirst().getName())));
+        cluster.getNetwork()
+                .addFilter((source, destination, type, frame, _) -> type != FrameType.REQUEST
+                        || !(disconnectedIds.contains(source.getNodeId())
+                                || disconnectedIds.contains(destination.getNodeId()))
+                        || RequestFrame.CODEC.decode(frame).shardId() != ShardIds.CATALOG);
+    }
+
+    @Test
+    void leaderWithoutTheCatalogAppliesEachChange() {
+        disconnectFromCatalog(voters.subList(0, 1));
+
+        fixture.await(startChange("allowAttach"));
+        assertAttachVetoed();
+        fixture.await(startChange(null));
+        attachGroup();
+    }
+
+    @Test
+    void leaderThatWasDownReadsTheChangeFromARebootedFollower() {
+        voters.get(0).cutPower();
+        fixture.await(startChange("allowAttach"));
+        disconnectFromCatalog(cluster.getMachines());
+        voters.subList(1, 3).forEach(SimulatedMachine::cutPower);
+        voters.forEach(SimulatedMachine::start);
+        cluster.waitUntil("leadership has returned", () -> getLeaderMachine(shardId) == voters.get(0));
+        fixture.runFor(2000);
+        voters.get(2).kill();
+
+        assertAttachVetoed();
+    }
+
+    @Test
+    void changeWaitsWhileAMajorityOfAShardLacksIt() {
+        disconnectFromCatalog(voters.subList(0, 2));
+
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator()
+                        .withOptions(CallOptions.DEFAULT.withTimeoutMs(8000))
+                        .setController(ControllerScope.CLUSTER, "allowAttach")))
+                .hasMessageContainingAll(
+                        "timeoutMs 8000", voters.get(0).getName(), voters.get(1).getName());
+
+        CompletableFuture<Void> repetition = startChange("allowAttach");
+        fixture.runFor(5000);
+        assertThat(repetition).isNotDone();
+        disconnectedIds.remove(ClusterFixture.getInfo(voters.get(1)).id());
+        fixture.await(repetition);
+        assertAttachVetoed();
+    }
+
+    @Test
+    void replicaThatIsAddedWithoutTheCatalogCopiesTheChange() {
+        SimulatedMachine catalogLeader = getLeaderMachine(ShardIds.CATALOG);
+        SimulatedMachine spare = cluster.getMachines().stream()
+                .filter(machine -> machine != catalogLeader && !voters.contains(machine))
+                .findFirst()
+                .orElseThrow();
+        disconnectFromCatalog(List.of(spare));
+        fixture.await(startChange("allowAttach"));
+        assertThat(readControllers(spare)).isNull();
+
+        catalogLeader.pause();
+        voters.get(1).pause();
+        cluster.waitUntil(
+                "the spare has a replica",
+                () -> fixture.listReplicaMachines(shardId).contains(spare));
+        fixture.runFor(1000);
+
+        assertThat(readControllers(spare).controllers())
+                .map(ControllerSet.Controller::source)
+                .containsExactly("allowAttach");
+    }
+
+    private ControllerSet readControllers(SimulatedMachine machine) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.getClient()
+                .router()
+                .callNode(
+                        ClusterFixture.getInfo(machine),
+                        shardId,
+                        new ClusterRequest.GetControllers(0),
+                        1000,
+                        response::complete);
+        return ((ClusterResponse.ControllerLease) fixture.await(response)).controllers();
+    }
+
+    private SimulatedMachine getLeaderMachine(int id) {
+        ObservedReplica leader = cluster.findLeader(id);
+        return leader == null ? null : leader.getNode().getMachine();
+    }
+
+    private void disconnectFromCatalog(List<SimulatedMachine> machines) {
+        machines.forEach(
+                machine -> disconnectedIds.add(ClusterFixture.getInfo(machine).id()));
+    }
+
+    private CompletableFuture<Void> startChange(String source) {
+        return fixture.getOperator().setController(ControllerScope.CLUSTER, source);
+    }
+
+    private void attachGroup() {
+        fixture.await(fixture.getOperator()
+                .attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("group-" + groupCount++, "1")));
+    }
+
+    private void assertAttachVetoed() {
+        assertThatThrownBy(this::attachGroup).hasMessageContaining("refuses allowAttach");
+    }
+}

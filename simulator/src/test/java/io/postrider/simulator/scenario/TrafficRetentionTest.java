@@ -1,0 +1,72 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.shard.ShardSettings;
+import io.postrider.protocol.client.ControllerScope;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+/** The traffic behind {@code planMoves} ages at the same rate whichever leaders sweep the mailbox. */
+class TrafficRetentionTest {
+    private static final int SWEEP_PERIOD_MS = 8000;
+
+    private final Scenario scenario = new Scenario(
+            1,
+            ClusterSpec.ofMachines(3).withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000)));
+    private final MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
+    private final SendStream stream = scenario.openSender(null).getStream("rig");
+
+    @Test
+    void movesNeitherShortenNorStopTheAging() {
+        for (int round = 0; round < 4; round++) {
+            long retentionMs = measureRetentionMs(stepIndex -> {
+                scenario.moveMailbox("rig", scenario.getMachine(stepIndex % 3));
+                scenario.scheduler.runFor(300);
+            });
+            assertThat(retentionMs).isBetween((long) SWEEP_PERIOD_MS, 3L * SWEEP_PERIOD_MS);
+        }
+    }
+
+    @Test
+    void failoversDoNotShortenTheAging() {
+        for (int round = 0; round < 4; round++) {
+            long retentionMs = measureRetentionMs(stepIndex -> {
+                if (stepIndex % 8 == 3) {
+                    SimulatedMachine leader = scenario.getLeaderMachine(mailbox.shardId);
+                    leader.kill();
+                    leader.start();
+                }
+                // An entry makes the shard apply its deferred sweeps.
+                scenario.cluster.await(scenario.operator.setController(ControllerScope.ofMailbox("rig"), null));
+                scenario.scheduler.runFor(300);
+            });
+            assertThat(retentionMs).isGreaterThanOrEqualTo(SWEEP_PERIOD_MS);
+        }
+    }
+
+    /** Sends one message shortly before a sweep, and repeats {@code step} until the mailbox reports no traffic. */
+    private long measureRetentionMs(IntConsumer step) {
+        scenario.scheduler.runFor(SWEEP_PERIOD_MS * 3 / 4);
+        long startMs = scenario.scheduler.getNowMs();
+        scenario.sendMessages(stream, 1);
+        for (int stepIndex = 0; hasTraffic(); stepIndex++) {
+            assertThat(stepIndex).isLessThan(200);
+            step.accept(stepIndex);
+        }
+        return scenario.scheduler.getNowMs() - startMs;
+    }
+
+    private boolean hasTraffic() {
+        return !scenario.cluster
+                .await(scenario.operator.describeMailbox("rig"))
+                .orElseThrow()
+                .description()
+                .traffic()
+                .isEmpty();
+    }
+}
