@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Applier {
     private static final int MAX_BACKGROUND_LAG_FRAMES = 8;
     private static final int BACKGROUND_BATCHES_PER_FRAME = 16;
+    private static final int MIN_BACKLOG_FRAMES = 4 * MAX_BACKGROUND_LAG_FRAMES;
 
     private final ReplicaContext context;
     private final ShardLog log;
@@ -61,6 +62,10 @@ final class Applier {
     /** Returns whether the state machine has been told that it leads. */
     boolean isLeader() {
         return isLeader;
+    }
+
+    boolean hasBacklog() {
+        return restore != null || isLagAbove(MIN_BACKLOG_FRAMES);
     }
 
     void onElected(long firstIndex) {
@@ -120,11 +125,13 @@ final class Applier {
 
     /** No request waits for a follower's state, so it yields to the loop's leaders until its lag would slow a failover. */
     private boolean isUrgent() {
-        return leadershipIndex != 0
-                || appliedIndex < log.getIndex().getBaseIndex()
+        return leadershipIndex != 0 || isLagAbove(MAX_BACKGROUND_LAG_FRAMES);
+    }
+
+    private boolean isLagAbove(int frameCount) {
+        return appliedIndex < log.getIndex().getBaseIndex()
                 || log.getIndex().countBytes(appliedIndex, log.getCommitIndex())
-                        > (long) MAX_BACKGROUND_LAG_FRAMES
-                                * context.getSettings().frameBytes();
+                        > (long) frameCount * context.getSettings().frameBytes();
     }
 
     void close() {

@@ -259,6 +259,11 @@ final class ShardReplica implements ConsensusListener {
     }
 
     @Override
+    public boolean hasApplyBacklog() {
+        return applier.hasBacklog();
+    }
+
+    @Override
     public void offerSnapshot(Peer follower) {
         snapshotServer.offerSnapshot(follower);
     }

@@ -22,6 +22,9 @@ public interface ConsensusListener {
 
     Message.Health getHealth();
 
+    /** Returns whether the state machine has so much to restore or apply that another replica could serve sooner. */
+    boolean hasApplyBacklog();
+
     /** A follower needs entries that are no longer in the log. */
     void offerSnapshot(Peer follower);
 

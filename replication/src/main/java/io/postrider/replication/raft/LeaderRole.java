@@ -112,6 +112,21 @@ final class LeaderRole {
             sendOrDeferEntries(replicator);
             completeConfirmations();
             listener.onFollowerProgress();
+            yieldIfBehind(health, response.health());
+        }
+    }
+
+    /** A restarted replica can win with the longest log. Once that is replicated, a voter that has applied it takes over. */
+    private void yieldIfBehind(FollowerHealth follower, Message.Health reported) {
+        if (log.getIndex().getLastIndex() == firstIndex
+                && reported.appliedIndex() == firstIndex
+                && !reported.isRecovering()
+                && !reported.isDiskFull()
+                && follower.isVoter()
+                && listener.hasApplyBacklog()) {
+            context.send(
+                    context.getPeer(follower.getNode()),
+                    new Message.TimeoutNow(log.getTerm(), log.getIndex().getLastPosition()));
         }
     }
 

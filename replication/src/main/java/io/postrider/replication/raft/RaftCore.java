@@ -157,6 +157,7 @@ public final class RaftCore {
         if (isGranted
                 && isSuccessor
                 && !log.isRecovering()
+                && !listener.hasApplyBacklog()
                 && request.last().equals(log.getIndex().getLastPosition())) {
             isSuccessor = false;
             isGranted = false;
@@ -197,8 +198,7 @@ public final class RaftCore {
     private CandidateRole becomeCandidate(int minDelayMs) {
         leaveRole();
         int delayMs = minDelayMs + context.getLoop().getRandom().nextInt(minDelayMs + 1);
-        if (listener.getHealth().appliedIndex() < log.getSnapshotPosition().index()) {
-            // A replica that is not restoring a snapshot can serve sooner.
+        if (listener.hasApplyBacklog()) {
             delayMs += context.getSettings().heartbeatMs();
         }
         candidate = new CandidateRole(context, delayMs, roundTripMs, this::becomeLeader);

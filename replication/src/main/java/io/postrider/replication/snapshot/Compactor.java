@@ -14,6 +14,11 @@ public final class Compactor {
 
     private static final int LOG_BYTES_FACTOR = 12;
     private static final int PINNED_BYTES_FACTOR = 4;
+
+    /** Replaces {@link #LOG_BYTES_FACTOR} once the snapshot is old, because a restart reads and applies the whole log. */
+    private static final int OLD_LOG_BYTES_FACTOR = 3;
+
+    private static final int OLD_SNAPSHOT_TICKS = 200;
     /** Shorter than the minute between the sweeps of an idle data shard. */
     private static final int IDLE_TICKS = 100;
 
@@ -32,6 +37,8 @@ public final class Compactor {
 
     private long damagedIndex = -1;
     private int writingTickCount;
+    private int ageTickCount;
+    private int logBytesFactor = LOG_BYTES_FACTOR;
     private int retryTickCount;
     private boolean hasFailed;
     private long indexAtTick;
@@ -57,11 +64,17 @@ public final class Compactor {
      */
     public void onTick(long stateIndex, long neededIndex) {
         writingTickCount++;
+        ageTickCount = Math.min(ageTickCount + 1, OLD_SNAPSHOT_TICKS);
         retryTickCount = Math.max(0, retryTickCount - 1);
         idleTickCount = stateIndex == indexAtTick ? Math.min(idleTickCount + 1, IDLE_TICKS) : 0;
         indexAtTick = stateIndex;
+        // Age alone starts no snapshot of an idle shard.
+        if (idleTickCount == 0 && ageTickCount >= OLD_SNAPSHOT_TICKS * jitterPercent / 100) {
+            logBytesFactor = OLD_LOG_BYTES_FACTOR;
+        }
         this.neededIndex = neededIndex;
-        storeThresholdBytes = computeThresholdBytes(context.store().getSnapshotBytes(), Membership.REPLICA_COUNT);
+        storeThresholdBytes =
+                computeThresholdBytes(logBytesFactor, context.store().getSnapshotBytes(), Membership.REPLICA_COUNT);
         updateRetention();
         onApplied(stateIndex);
         long snapshotIndex = log.getSnapshotPosition().index();
@@ -100,15 +113,10 @@ public final class Compactor {
         }
     }
 
-    /** Small snapshots cost about a tenth of the log's writes; large ones about as much as the log. */
-    private long getThresholdBytes() {
-        return computeThresholdBytes(getSnapshotBytes(), 1);
-    }
-
-    private long computeThresholdBytes(long snapshotBytes, int shardCount) {
+    /** Small snapshots cost {@code 1 / factor} of the log's writes; large ones about as much as the log. */
+    private long computeThresholdBytes(int factor, long snapshotBytes, int shardCount) {
         long minBytes = context.getSettings().snapshotLogBytes();
-        return Math.clamp(
-                LOG_BYTES_FACTOR * snapshotBytes, minBytes, snapshotBytes + LOG_BYTES_FACTOR * minBytes * shardCount);
+        return Math.clamp(factor * snapshotBytes, minBytes, snapshotBytes + LOG_BYTES_FACTOR * minBytes * shardCount);
     }
 
     private int drawJitterPercent() {
@@ -118,7 +126,9 @@ public final class Compactor {
     private long getRetentionBytes() {
         return 2
                 * PINNED_BYTES_FACTOR
-                * Math.max(getThresholdBytes() / 3, context.getSettings().snapshotLogBytes());
+                * Math.max(
+                        computeThresholdBytes(LOG_BYTES_FACTOR, getSnapshotBytes(), 1) / 3,
+                        context.getSettings().snapshotLogBytes());
     }
 
     private void updateRetention() {
@@ -141,7 +151,7 @@ public final class Compactor {
         if (stateIndex == snapshotIndex) {
             return false;
         }
-        long thresholdBytes = getThresholdBytes();
+        long thresholdBytes = computeThresholdBytes(logBytesFactor, getSnapshotBytes(), 1);
         // A snapshot frees no segment that the busier shards of the store still need.
         long pinnedLimitBytes = isActive(stateIndex)
                 ? Math.max(PINNED_BYTES_FACTOR * thresholdBytes, storeThresholdBytes)
@@ -165,6 +175,8 @@ public final class Compactor {
         jitterPercent = drawJitterPercent();
         retryTickCount = MIN_RETRY_TICKS + 4 * writingTickCount;
         if (snapshot != null) {
+            ageTickCount = 0;
+            logBytesFactor = LOG_BYTES_FACTOR;
             log.setSnapshot(snapshot);
             if (snapshot.position().index() >= damagedIndex) {
                 log.removeEntriesThrough(damagedIndex);

@@ -24,6 +24,7 @@ final class DigestStateMachine implements StateMachine {
     private boolean isRestoring;
     private boolean isDeleted;
     private int restoreCount;
+    private int applyCount;
 
     DigestStateMachine(Replica replica, LogHistory history) {
         this.replica = replica;
@@ -36,6 +37,10 @@ final class DigestStateMachine implements StateMachine {
 
     long getAppliedIndex() {
         return isRestoring ? 0 : appliedIndex;
+    }
+
+    int getApplyCount() {
+        return applyCount;
     }
 
     int getRestoreCount() {
@@ -59,6 +64,7 @@ final class DigestStateMachine implements StateMachine {
             throw new AssertionError("unexpected entry " + index + " after " + appliedIndex);
         }
         appliedIndex = index;
+        applyCount++;
         digest = (digest * 31 + term) * 0x9e3779b97f4a7c15L + Arrays.hashCode(entry.copyBytes());
         history.recordState(index, digest);
         retainedEntries.add(entry);

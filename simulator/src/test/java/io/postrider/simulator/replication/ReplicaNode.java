@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 
 /** A simulated machine that runs nothing but a {@link ReplicaHost}. */
 final class ReplicaNode implements HostListener {
@@ -30,6 +31,10 @@ final class ReplicaNode implements HostListener {
     SimulatedProcess process;
     ReplicaHost host;
     long maxDiskLatencyNanos = 1_000_000;
+
+    /** Delays each task of the bulk executor, which reads entries and snapshots. */
+    long readDelayMs;
+
     private final ReplicaCluster cluster;
     private Endpoint endpoint;
 
@@ -58,6 +63,7 @@ final class ReplicaNode implements HostListener {
         process = new SimulatedProcess(cluster.scheduler, machine, info.host());
         endpoint = new Endpoint(cluster.network, process, Role.NODE, info.id());
         cluster.network.listen(info, List.of(endpoint));
+        Executor bulkExecutor = new SimulatedExecutor(process, () -> maxDiskLatencyNanos);
         HostEnvironment environment = new HostEnvironment(
                 info,
                 FailureDomain.MACHINE,
@@ -65,7 +71,9 @@ final class ReplicaNode implements HostListener {
                 endpoint,
                 disk,
                 new SimulatedExecutor(process, () -> maxDiskLatencyNanos),
-                new SimulatedExecutor(process, () -> maxDiskLatencyNanos),
+                readDelayMs == 0
+                        ? bulkExecutor
+                        : task -> cluster.scheduler.scheduleMs(readDelayMs, () -> bulkExecutor.execute(task)),
                 cluster.settings);
         try {
             host = ReplicaHost.open(environment, this);
