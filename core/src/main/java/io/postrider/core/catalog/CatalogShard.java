@@ -273,19 +273,7 @@ public final class CatalogShard implements ShardService {
     public SnapshotSink beginRestore() {
         state = new CatalogState(this::onAssignmentChanged);
         isRestoring = true;
-        SnapshotSink sink = state.beginRestore();
-        return new SnapshotSink() {
-            @Override
-            public void writeChunk(Slice chunk) {
-                sink.writeChunk(chunk);
-            }
-
-            @Override
-            public void finish() {
-                sink.finish();
-                isRestoring = false;
-            }
-        };
+        return state.beginRestore().andThen(() -> isRestoring = false);
     }
 
     /** Returns the topology that this replica has applied, which may be stale, or null during a restore. */

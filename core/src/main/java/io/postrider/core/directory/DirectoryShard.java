@@ -17,9 +17,12 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,10 @@ public final class DirectoryShard implements ShardService {
 
     private final ShardContext context;
     private final CreationAdmission admission;
+
+    /** The tokens of the creations of this term that are being checked or logged. */
+    private final Set<Long> pendingTokens = new HashSet<>();
+
     private DirectoryState state;
     private @Nullable ReplicatedLog log;
 
@@ -107,70 +114,77 @@ public final class DirectoryShard implements ShardService {
         });
     }
 
+    /** A client takes a refusal as final, so a copy of a request that is applied or in progress must not get one. */
     private void createMailboxes(DirectoryRequest.Create request, Consumer<Response> responder) {
         Failure refusal = checkNames(request.mailboxes().stream()
                 .map(DirectoryRequest.NewMailbox::name)
                 .toList());
         if (refusal != null) {
             responder.accept(refusal);
-        } else if (isApplied(request)) {
-            reserveNames(
-                    request, new Failure[request.mailboxes().size()], Objects.requireNonNull(installer), responder);
-        } else if (getLog().isDiskFull()) {
-            responder.accept(
-                    new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full"));
-        } else if (getLog().getPendingBytes() > MAX_PENDING_BYTES) {
+            return;
+        }
+        if (getLog().getPendingBytes() > MAX_PENDING_BYTES || !pendingTokens.add(request.token())) {
             responder.accept(createOverloadFailure());
+            return;
+        }
+        Installer termInstaller = Objects.requireNonNull(installer);
+        long token = computeToken(request, _ -> true);
+        if (state.hasToken(token)) {
+            getLog().confirmLeadership(() -> respondToCreate(request, _ -> null, responder));
+        } else if (getLog().isDiskFull()) {
+            Failure failure =
+                    new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full");
+            getLog().confirmLeadership(() -> respondToCreate(request, _ -> failure, responder));
         } else {
-            Installer termInstaller = Objects.requireNonNull(installer);
             admission.checkRequest(request, failures -> {
                 if (installer == termInstaller) {
-                    reserveNames(request, failures, termInstaller, responder);
+                    reserveNames(request, token, failures, responder);
                 }
             });
         }
     }
 
+    /** {@code fullToken} is the token if all names are admitted. */
     private void reserveNames(
             DirectoryRequest.Create request,
+            long fullToken,
             @Nullable Failure[] failures,
-            Installer termInstaller,
             Consumer<Response> responder) {
         List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
-        boolean isApplied = isApplied(request);
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
-            if (isApplied) {
-                failures[index] = null;
-            } else if (failures[index] == null) {
-                failures[index] = termInstaller.checkCapacity(mailbox.shardId());
+            if (failures[index] == null) {
+                failures[index] = Objects.requireNonNull(installer).checkCapacity(mailbox.shardId());
             }
             if (failures[index] == null) {
                 admitted.add(mailbox);
             }
         }
-        Runnable respond = () -> {
-            List<NameResult> results = new ArrayList<>(failures.length);
-            for (int index = 0; index < failures.length; index++) {
-                MailboxLocation location = state.getNames()
-                        .getLocation(request.mailboxes().get(index).name());
-                results.add(new NameResult(location, location == null ? failures[index] : null));
-            }
-            termInstaller.respondWhenInstalled(results, responder);
-        };
+        Runnable respond = () -> respondToCreate(request, index -> failures[index], responder);
         if (admitted.isEmpty()) {
             getLog().confirmLeadership(respond);
         } else {
-            long token = computeToken(request, index -> failures[index] == null);
+            long token = admitted.size() == failures.length
+                    ? fullToken
+                    : computeToken(request, index -> failures[index] == null);
             proposeCommand(
                     new DirectoryCommand.ReserveNames(token, admitted, request.groups(), request.controller()),
                     respond);
         }
     }
 
-    /** Refusing a copy of an applied request would make its client try again with a new token. */
-    private boolean isApplied(DirectoryRequest.Create request) {
-        return state.hasToken(computeToken(request, _ -> true));
+    /** A name that exists gets its location instead of its failure. */
+    private void respondToCreate(
+            DirectoryRequest.Create request,
+            IntFunction<@Nullable Failure> failureByIndex,
+            Consumer<Response> responder) {
+        pendingTokens.remove(request.token());
+        List<NameResult> results = new ArrayList<>(request.mailboxes().size());
+        for (DirectoryRequest.NewMailbox mailbox : request.mailboxes()) {
+            MailboxLocation location = state.getNames().getLocation(mailbox.name());
+            results.add(new NameResult(location, location == null ? failureByIndex.apply(results.size()) : null));
+        }
+        Objects.requireNonNull(installer).respondWhenInstalled(results, responder);
     }
 
     /** A retry for which the controllers admit other names is not a duplicate. */
@@ -223,6 +237,7 @@ public final class DirectoryShard implements ShardService {
     @Override
     public void onLeadershipAcquired(long term) {
         generationWaiterCount = 0;
+        pendingTokens.clear();
         installer = new Installer(context, state, this::proposeCommand);
         installer.start();
     }

@@ -40,5 +40,22 @@ public interface StateMachine {
         void writeChunk(Slice chunk);
 
         void finish();
+
+        /** Returns a sink that runs {@code onFinished} after this one has finished. */
+        default SnapshotSink andThen(Runnable onFinished) {
+            SnapshotSink delegate = this;
+            return new SnapshotSink() {
+                @Override
+                public void writeChunk(Slice chunk) {
+                    delegate.writeChunk(chunk);
+                }
+
+                @Override
+                public void finish() {
+                    delegate.finish();
+                    onFinished.run();
+                }
+            };
+        }
     }
 }

@@ -15,7 +15,9 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class OperationServer {
     private final Long2ObjectOpenHashMap<List<Item>> waitingItems = new Long2ObjectOpenHashMap<>();
     private final List<Item> wokenItems = new ArrayList<>();
     private final DeferredTask evaluation;
+
+    /** The requests that have passed their checks and are not yet applied. A retransmission must not be refused. */
+    private final Set<DataRequest.Item> proposedRequests = new HashSet<>();
 
     OperationServer(Leadership leadership, OperationEvaluator evaluator) {
         this.leadership = leadership;
@@ -96,7 +101,9 @@ final class OperationServer {
         List<PolicyService.Check> checks = new ArrayList<>();
         for (Item item : items) {
             Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
-            if (mailbox != null
+            if (mailbox != null && proposedRequests.contains(item.request)) {
+                newItems.add(item);
+            } else if (mailbox != null
                     && !(operation instanceof Operation.Deduplicated
                             && mailbox.requests.find(item.request.requestId()) != null)) {
                 Failure shortage = leadership.growth.checkOperation(mailbox, operation);
@@ -137,10 +144,14 @@ final class OperationServer {
         }
         List<DataRequest.Item> requests =
                 items.stream().map(item -> item.request).toList();
+        if (operation instanceof Operation.Deduplicated) {
+            proposedRequests.addAll(requests);
+        }
         leadership.propose(
                 new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
                 24L * items.size(),
                 response -> {
+                    requests.forEach(proposedRequests::remove);
                     List<OperationResult> results = ((DataResponse.Executed) response).results();
                     for (int index = 0; index < results.size(); index++) {
                         if (!(results.get(index) instanceof OperationResult.Pending)) {

@@ -82,15 +82,14 @@ public final class Locator {
     private record Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {}
 
     private final class Creation implements PendingItem {
-        /** The directory creates nothing on this shard id, but still waits for an existing mailbox of the name. */
-        private static final int WAIT_ONLY_SHARD_ID = ShardIds.CATALOG;
-
         private final MailboxSpec spec;
+        private final int shardId;
         private final RequestId requestId;
         private final Consumer<@Nullable Failure> callback;
         private Cancellable step = Cancellable.NONE;
         private int retryCount;
-        private int shardId;
+        /** Set once the name is reserved. If the mailbox is deleted before a retry, that must not create it again. */
+        private boolean isReserved;
 
         Creation(MailboxSpec spec, int shardId, RequestId requestId, Consumer<@Nullable Failure> callback) {
             this.spec = spec;
@@ -103,15 +102,18 @@ public final class Locator {
             step = creations.addItem(ShardIds.getDirectoryShard(spec.name()), this);
         }
 
+        DirectoryRequest.NewMailbox buildItem() {
+            return isReserved
+                    ? DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), requestId)
+                    : new DirectoryRequest.NewMailbox(spec.name(), shardId, requestId);
+        }
+
         void finishAttempt(DirectoryResponse.NameResult result) {
             Failure failure = result.failure();
             if (result.location() != null) {
-                // The name is reserved. If the mailbox is deleted before the retry, that must not create it again.
-                shardId = WAIT_ONLY_SHARD_ID;
-            } else if (shardId == WAIT_ONLY_SHARD_ID
-                    && retryCount > 0
-                    && failure != null
-                    && failure.code() == ErrorCode.INVALID_ARGUMENT) {
+                isReserved = true;
+            } else if (isReserved) {
+                // The mailbox was created and has been deleted.
                 failure = null;
             }
             if (failure != null && isRetried(failure.code())) {
@@ -179,10 +181,8 @@ public final class Locator {
 
         @Override
         Request buildRequest(List<Entry> entries) {
-            List<DirectoryRequest.NewMailbox> mailboxes = entries.stream()
-                    .map(entry -> new DirectoryRequest.NewMailbox(
-                            entry.item.spec.name(), entry.item.shardId, entry.item.requestId))
-                    .toList();
+            List<DirectoryRequest.NewMailbox> mailboxes =
+                    entries.stream().map(entry -> entry.item.buildItem()).toList();
             MailboxSpec first = entries.getFirst().item.spec;
             return new DirectoryRequest.Create(
                     loop.getRandom().nextLong(), mailboxes, first.groups(), first.controller());

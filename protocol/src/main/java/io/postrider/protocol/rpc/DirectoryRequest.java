@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
@@ -43,7 +44,15 @@ public sealed interface DirectoryRequest extends Request {
     record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryRequest {}
 
     /** An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token. */
-    record NewMailbox(String name, int shardId, RequestId requestId) {}
+    record NewMailbox(String name, int shardId, RequestId requestId) {
+        /**
+         * Returns an item that waits for an existing mailbox and creates none. Format version 1 has no flag for that, so
+         * it names the catalog, for which every directory refuses a new name.
+         */
+        public static NewMailbox createWaitOnly(String name, RequestId requestId) {
+            return new NewMailbox(name, ShardIds.CATALOG, requestId);
+        }
+    }
 
     record NamedLocation(String name, MailboxLocation location) {}
 }

@@ -21,6 +21,14 @@ public final class MessageRun {
 
     private MessageRun() {}
 
+    public static void putHeader(
+            byte[] array, int runPosition, long mailboxId, long firstSequence, int channelId, int messageCount) {
+        LittleEndian.putLong(array, runPosition + MAILBOX_ID, mailboxId);
+        LittleEndian.putLong(array, runPosition + FIRST_SEQUENCE, firstSequence);
+        LittleEndian.putInt(array, runPosition + CHANNEL_ID, channelId);
+        LittleEndian.putInt(array, runPosition + MESSAGE_COUNT, messageCount);
+    }
+
     /** Returns the position after the well-formed run that starts at {@code runPosition}. */
     public static int findEnd(byte[] array, int runPosition) {
         int position = runPosition + HEADER_BYTES;

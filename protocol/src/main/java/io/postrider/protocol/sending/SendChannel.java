@@ -1,7 +1,6 @@
 package io.postrider.protocol.sending;
 
 import io.postrider.protocol.codec.ByteWriter;
-import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
@@ -183,11 +182,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
         int position = writer.reserve(MessageRun.HEADER_BYTES);
         int messageCount = buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes));
-        byte[] array = writer.getArray();
-        LittleEndian.putLong(array, position + MessageRun.MAILBOX_ID, getMailboxId());
-        LittleEndian.putLong(array, position + MessageRun.FIRST_SEQUENCE, firstSequence);
-        LittleEndian.putInt(array, position + MessageRun.CHANNEL_ID, channelId);
-        LittleEndian.putInt(array, position + MessageRun.MESSAGE_COUNT, messageCount);
+        MessageRun.putHeader(writer.getArray(), position, getMailboxId(), firstSequence, channelId, messageCount);
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;

@@ -122,7 +122,7 @@ final class LocalFile implements DiskFile {
     }
 
     /** The JDK reports ENOSPC and EDQUOT only as localized text, so the free space is checked as well. */
-    private IOException classifyFailure(IOException exception) throws IOException {
+    IOException classifyFailure(IOException exception) throws IOException {
         boolean isFull = String.valueOf(exception.getMessage()).matches(".*(No space left|quota exceeded).*")
                 || fileStore.getUsableSpace() < MIN_FREE_BYTES;
         return isFull ? new DiskFullException("no space left for " + path) : exception;

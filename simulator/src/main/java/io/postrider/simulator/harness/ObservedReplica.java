@@ -161,19 +161,7 @@ public final class ObservedReplica implements ShardService {
         restoring = true;
         appliedIndex = UNKNOWN_INDEX;
         node.getCluster().getCoverage().count("snapshot restore");
-        SnapshotSink sink = service.beginRestore();
-        return new SnapshotSink() {
-            @Override
-            public void writeChunk(Slice chunk) {
-                sink.writeChunk(chunk);
-            }
-
-            @Override
-            public void finish() {
-                restoring = false;
-                sink.finish();
-            }
-        };
+        return service.beginRestore().andThen(() -> restoring = false);
     }
 
     private List<ClusterObserver> getObservers() {

@@ -1,12 +1,9 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.core.heap.HeapBudget;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.Membership;
-import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
@@ -14,7 +11,6 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.ClusterObserver;
 import io.postrider.simulator.harness.ObservedReplica;
-import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
@@ -38,13 +34,12 @@ public final class RandomFaults implements ClusterObserver {
     static final String HEAP_SHORTAGE = "heap shortage";
 
     private static final int MAX_MACHINE_COUNT = 8;
-    private static final long OPERATOR_DELAY_MS = 5000;
-    private static final long DRAIN_DELAY_MS = 90_000;
     private static final long REPAIR_POLL_PERIOD_MS = 200;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final ActionMix faults;
+    private final ManualRepairs repairs;
     private final long maxDurationMs;
     private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
     private final Set<SimulatedMachine> leavingMachines = new HashSet<>();
@@ -63,6 +58,7 @@ public final class RandomFaults implements ClusterObserver {
         target = cluster.getMachines().getFirst();
         maxDurationMs = scheduler.drawLogUniform(1000, 12_000);
         faults = new ActionMix(cluster);
+        repairs = new ManualRepairs(cluster);
         addFault("kill", 6, machine -> crashMachine(machine, scheduler.drawElement(machine.getNodes())::kill));
         addFault("power loss", 6, machine -> crashMachine(machine, machine::cutPower));
         addFault("power loss of all", 2, machine -> crashMachine(machine, this::cutAllPower));
@@ -140,59 +136,16 @@ public final class RandomFaults implements ClusterObserver {
     public void stop() {
         stopped = true;
         cluster.removeFaults();
-        destroyedMachines.forEach(machine -> drainIfShardIsUnlisted(machine, cluster.addClient(Role.OPERATOR)));
+        destroyedMachines.forEach(machine -> repairs.drainIfShardIsUnlisted(machine, cluster.addClient(Role.OPERATOR)));
         if (countPowerLosses() > powerLossCountAtNodeLoss) {
-            trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
+            repairs.trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
         } else if (powerLossCountAtNodeLoss != Long.MAX_VALUE) {
-            scheduler.scheduleMs(DRAIN_DELAY_MS, this::trustDisksIfVoterNeverStarted);
-        }
-    }
-
-    /** A voter that missed the start of a new shard cannot tell that from a rolled-back disk, as after a reboot. */
-    private void trustDisksIfVoterNeverStarted() {
-        if (cluster.getNodes().stream()
-                .flatMap(node -> node.getReplicas().stream())
-                .map(ObservedReplica::getReplica)
-                .anyMatch(replica -> replica.getMembership().version() == Membership.INITIAL_VERSION
-                        && replica.getStatus().term() == 0)) {
-            trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
+            repairs.trustDisksIfVoterNeverStarted();
         }
     }
 
     private long countPowerLosses() {
         return cluster.getCoverage().getCount(SimulatedMachine.POWER_LOSS);
-    }
-
-    /** With one replica gone for good and another rebooted, a shard rightly waits for the operator. */
-    private void trustDisksIfStalled(ClusterClient operator) {
-        scheduler.scheduleMs(OPERATOR_DELAY_MS, () -> {
-            if (cluster.findReplicationGap() != null) {
-                cluster.getCoverage().count("recover --trust-disks");
-                var _ = operator.recover(RecoveryMode.TRUST_DISKS)
-                        .whenComplete((_, _) -> trustDisksIfStalled(operator));
-            }
-        });
-    }
-
-    /** A new shard has no mailbox until the catalog lists it. If its owner is lost before, only a drain removes it. */
-    private void drainIfShardIsUnlisted(SimulatedMachine machine, SimulatedClient operator) {
-        TopologySource topology = operator.router().getTopology();
-        scheduler.scheduleMs(
-                DRAIN_DELAY_MS,
-                () -> topology.refresh(() -> {
-                    boolean ownsUnlistedShard = cluster.groupReplicasByShard().values().stream()
-                            .flatMap(List::stream)
-                            .filter(replica -> topology.getSnapshot().getShard(replica.getShardId()) == null)
-                            .anyMatch(replica -> replica.getReplica()
-                                    .getMembership()
-                                    .voters()
-                                    .getFirst()
-                                    .machine()
-                                    .equals(machine.getName()));
-                    if (ownsUnlistedShard) {
-                        drainMachine(machine, operator.operations());
-                    }
-                }));
     }
 
     private void injectFaultOn(SimulatedMachine machine) {
@@ -377,17 +330,8 @@ public final class RandomFaults implements ClusterObserver {
                 && cluster.findReplicationGap() == null
                 && leavingMachines.add(machine)) {
             addMachine();
-            drainMachine(machine, cluster.addClient(Role.OPERATOR).operations());
+            repairs.drainMachine(machine, cluster.addClient(Role.OPERATOR).operations());
         }
-    }
-
-    /** A drained machine holds no data, so it is destroyed whatever else has failed. */
-    private void drainMachine(SimulatedMachine machine, ClusterClient operator) {
-        var _ = operator.drain(Target.ofMachine(machine.getName())).whenComplete((_, error) -> {
-            scheduler.trace(() -> "drain of " + machine + " ends with the error " + error);
-            scheduler.scheduleMs(
-                    error == null ? 0 : 500, error == null ? machine::destroy : () -> drainMachine(machine, operator));
-        });
     }
 
     /** The node's replicas move to the first node of its machine, through joint memberships. */

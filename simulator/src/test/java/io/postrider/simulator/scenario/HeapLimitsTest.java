@@ -7,15 +7,21 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +74,32 @@ class HeapLimitsTest {
         scenario.finishAndCheck();
         assertThat(rig.state.getDeadLetters()).isEmpty();
         assertThat(alerts.getGroup("reader").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    @Test
+    void shortageDoesNotRefuseTheRetransmissionOfALoggedAttach() {
+        SimulatedNode node = cluster.findLeader(rig.shardId).getNode();
+        List<Runnable> deliveries = new ArrayList<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute) {
+                deliveries.add(delivery);
+            }
+            return true;
+        });
+        List<SimulatedMachine> followers = cluster.getMachines().subList(1, 3);
+        followers.forEach(SimulatedMachine::pause);
+        CompletableFuture<?> attachment =
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "version 1"));
+        scenario.scheduler.runFor(100);
+
+        node.setLiveHeapBytes(HEAP_BYTES / 10 * 9);
+        deliveries.getFirst().run();
+        scenario.scheduler.runFor(100);
+        followers.forEach(SimulatedMachine::resume);
+
+        cluster.await(attachment);
+        assertThat(rig.state.groups).hasSize(2);
     }
 
     @Test

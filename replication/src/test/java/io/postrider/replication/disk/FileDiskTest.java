@@ -1,0 +1,80 @@
+package io.postrider.replication.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.codec.Slice;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileDiskTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void syncsTheParentOfEachNewDirectory() throws IOException {
+        Path recordingFile = directory.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            FileDisk.createDirectories(directory.resolve("cluster/node"));
+            FileDisk.createDirectories(directory.resolve("cluster/node"));
+            recording.dump(recordingFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .map(event -> Path.of(event.getString("path")))
+                .containsExactly(directory, directory.resolve("cluster"));
+    }
+
+    /** The texts of ENOSPC, and of EDQUOT on Linux and macOS. A quota leaves the volume's free space unchanged. */
+    @ParameterizedTest
+    @ValueSource(strings = {"No space left on device", "Disk quota exceeded", "Disc quota exceeded"})
+    void reportsAnExhaustedVolumeOrQuotaAsAFullDisk(String reason) throws IOException {
+        for (IOException failure : List.of(new IOException(reason), new FileSystemException("segment", null, reason))) {
+            assertThat(classifyFailure(failure)).isInstanceOf(DiskFullException.class);
+        }
+    }
+
+    @Test
+    void leavesOtherWriteFailuresFatal() throws IOException {
+        IOException failure = new IOException("Input/output error");
+
+        assertThat(classifyFailure(failure)).isSameAs(failure);
+    }
+
+    @Test
+    void readsUnalignedRangesWithoutTheCache() throws IOException {
+        byte[] content = new byte[(3 << 20) + 100];
+        new SplittableRandom(1).nextBytes(content);
+        try (FileDisk disk = new FileDisk(directory);
+                DiskFile file = disk.openFile("segment")) {
+            file.write(0, List.of(Slice.of(content)));
+            for (int position : new int[] {0, 4095, content.length - 5000, content.length}) {
+                for (int length : new int[] {1, 5000, 2 << 20, content.length}) {
+                    byte[] expected =
+                            Arrays.copyOfRange(content, position, Math.min(content.length, position + length));
+                    assertThat(Arrays.mismatch(file.readUncached(position, length), expected))
+                            .as("%d bytes at %d", length, position)
+                            .isEqualTo(-1);
+                }
+            }
+        }
+    }
+
+    private IOException classifyFailure(IOException failure) throws IOException {
+        try (LocalFile file = new LocalFile(directory.resolve("segment"), Files.getFileStore(directory))) {
+            return file.classifyFailure(failure);
+        }
+    }
+}
