@@ -21,6 +21,11 @@ public interface ReplicatedLog {
     /** Returns the size of the entries that are proposed and not yet applied. */
     long getPendingBytes();
 
+    /** Returns the size of the committed entries that the slowest responsive follower has yet to store and apply. */
+    default long getFollowerLagBytes() {
+        return 0;
+    }
+
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
 }

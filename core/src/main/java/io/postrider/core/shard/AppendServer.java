@@ -28,7 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates batches of messages and admits them to the log, delaying them while the log or the handlers lag. */
 final class AppendServer {
-    private static final long MAX_PENDING_BYTES = 16 << 20;
+    private static final long MAX_PENDING_BYTES = 4 << 20;
+    private static final long MIN_PENDING_BYTES = 256 << 10;
+    private static final long MAX_FOLLOWER_LAG_BYTES = 10 << 20;
+
+    /** A follower this far behind has been down or is too slow, and the shard does not wait for it. */
+    private static final long IGNORED_FOLLOWER_LAG_BYTES = 64 << 20;
+
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private final Leadership leadership;
@@ -94,7 +100,7 @@ final class AppendServer {
     }
 
     private void admitBatches() {
-        while (leadership.getPendingBytes() < MAX_PENDING_BYTES) {
+        while (leadership.getPendingBytes() < getMaxPendingBytes()) {
             boolean isFromOutbox = !outboxBatches.isEmpty() || scheduler.isOverloaded();
             Batch batch = isFromOutbox ? outboxBatches.poll() : clientBatches.poll();
             if (batch == null) {
@@ -114,6 +120,17 @@ final class AppendServer {
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
             admission.request();
         }
+    }
+
+    /**
+     * A lagging follower narrows the window. That slows a quorum which competes with it for a disk or cores, before it has to
+     * be served from the disk too. A quorum with spare capacity commits quickly, and keeps its rate.
+     */
+    private long getMaxPendingBytes() {
+        long lagBytes = leadership.log.getFollowerLagBytes();
+        return lagBytes > IGNORED_FOLLOWER_LAG_BYTES
+                ? MAX_PENDING_BYTES
+                : Math.clamp(MAX_FOLLOWER_LAG_BYTES - lagBytes, MIN_PENDING_BYTES, MAX_PENDING_BYTES);
     }
 
     private @Nullable Reason findRefusalReason(long mailboxId, long maxBacklogCount) {

@@ -71,6 +71,17 @@ final class Proposer {
         return deferredBytes + applier.getProposedBytes();
     }
 
+    long getFollowerLagBytes() {
+        long appliedIndex = log.getCommitIndex();
+        for (FollowerHealth follower : consensus.listFollowers()) {
+            if (follower.isResponsive()
+                    && follower.getAppliedIndex() >= log.getIndex().getBaseIndex()) {
+                appliedIndex = Math.min(appliedIndex, follower.getAppliedIndex());
+            }
+        }
+        return log.getIndex().countBytes(appliedIndex, log.getCommitIndex());
+    }
+
     /** Returns whether another voter's disk is full and no responsive voter can take its place in the quorum. */
     boolean isQuorumDiskFull() {
         boolean isAnyFull = false;

@@ -71,6 +71,12 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public long getFollowerLagBytes() {
+        Proposer proposer = findProposer();
+        return proposer == null ? 0 : proposer.getFollowerLagBytes();
+    }
+
+    @Override
     public boolean isDiskFull() {
         return context.store().isDiskFull() || testProposer(Proposer::isQuorumDiskFull);
     }

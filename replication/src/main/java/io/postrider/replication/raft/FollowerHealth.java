@@ -36,6 +36,11 @@ public final class FollowerHealth {
         return matchIndex;
     }
 
+    /** Returns the last entry that is both durable and applied on the member. */
+    public long getAppliedIndex() {
+        return reported == null ? 0 : Math.min(matchIndex, reported.appliedIndex());
+    }
+
     void setMatchIndex(long index) {
         matchIndex = index;
     }
