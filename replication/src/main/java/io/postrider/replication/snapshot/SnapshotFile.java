@@ -8,26 +8,35 @@ import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.RecordReader;
 import io.postrider.replication.store.RecordType;
+import io.postrider.replication.store.SnapshotFilePool;
 import io.postrider.replication.store.SnapshotInfo;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A snapshot file that opens on first use. Only {@link #close} and {@link #delete} are for the event loop. */
+/** A snapshot file that opens on first use. Only {@link #reuseSpare}, {@link #close} and {@link #delete} are for the event loop. */
 final class SnapshotFile {
     /** Syncing often keeps the device's queue short for the log. */
     private static final int SYNC_BYTES = 8 << 20;
 
     private final Disk disk;
     private final DiskQueue queue;
+    private final SnapshotFilePool pool;
     private final String name;
     private @Nullable DiskFile handle;
     private long unsyncedBytes;
+    private boolean isClosed;
 
     SnapshotFile(ReplicaContext context, long fileId) {
         disk = context.environment().disk();
         queue = context.store().getBulkQueue();
         name = SnapshotInfo.getFileName(context.log().getShardId(), fileId);
+        pool = context.store().getSnapshotFiles();
+        pool.onFileOpened(name);
+    }
+
+    void reuseSpare(long expectedBytes) {
+        pool.reuseFile(name, expectedBytes);
     }
 
     /** Returns the position of the chunk after {@code chunk}, which is at {@code position}. */
@@ -68,6 +77,10 @@ final class SnapshotFile {
     }
 
     void close() {
+        if (!isClosed) {
+            isClosed = true;
+            pool.onFileClosed(name);
+        }
         queue.submitCleanup(() -> {
             if (handle != null) {
                 handle.close();

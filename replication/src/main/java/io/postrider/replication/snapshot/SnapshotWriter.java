@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.replication.disk.DiskQueue;
 import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.EntryIndex;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.RecordType;
@@ -45,6 +46,8 @@ final class SnapshotWriter implements Cancellable {
         this.onFinished = onFinished;
         fileId = context.getLoop().getRandom().nextLong();
         file = new SnapshotFile(context, fileId);
+        SnapshotInfo previous = context.log().getSnapshot();
+        file.reuseSpare(previous == null ? 0 : previous.byteCount());
         submitUpdate(file::open, this::writeNextChunk);
     }
 
@@ -109,14 +112,18 @@ final class SnapshotWriter implements Cancellable {
         context.store().getBulkQueue().submitUpdate(update, () -> scheduleStep(onSuccess), this::onDiskFull);
     }
 
-    /** An open snapshot retains pages and segments, so it stops yielding to requests once it has taken long. */
+    /** An open snapshot retains pages and segments, so it stops yielding to requests after a time or an amount of log. */
     private void scheduleStep(Runnable step) {
         Runnable task = () -> {
             if (!isCancelled) {
                 step.run();
             }
         };
-        if (context.getLoop().getNanoTime() - startNanos < MAX_BACKGROUND_NANOS) {
+        EntryIndex index = context.log().getIndex();
+        if (!isCancelled
+                && context.getLoop().getNanoTime() - startNanos < MAX_BACKGROUND_NANOS
+                && index.countBytes(logPosition.index(), index.getLastIndex())
+                        < context.getSettings().snapshotLogBytes() / 2) {
             context.getLoop().executeInBackground(task);
         } else {
             context.getLoop().execute(task);

@@ -21,6 +21,7 @@ public final class SegmentStore {
     private final DiskQueue logQueue;
     private final DiskQueue bulkQueue;
     private final SegmentPool pool;
+    private final SnapshotFilePool snapshotFiles;
     private final LogWriter writer;
     private final EntryCache.Budget cacheBudget;
     private final Map<Integer, ShardLog> logs = new TreeMap<>();
@@ -39,6 +40,7 @@ public final class SegmentStore {
         bulkQueue = new DiskQueue(environment.loop(), environment.bulkExecutor(), onFatalError);
         cacheBudget = new EntryCache.Budget(environment.settings().cacheBytes());
         pool = new SegmentPool(environment, bulkQueue);
+        snapshotFiles = new SnapshotFilePool(environment, bulkQueue);
         LogReplay replay;
         try {
             replay = new LogReplay(pool.openFiles(), environment.disk().readWatermark());
@@ -84,6 +86,10 @@ public final class SegmentStore {
         return byteCount;
     }
 
+    public SnapshotFilePool getSnapshotFiles() {
+        return snapshotFiles;
+    }
+
     public DiskQueue getBulkQueue() {
         return bulkQueue;
     }
@@ -105,6 +111,7 @@ public final class SegmentStore {
     public void onTick() {
         releaseSegments();
         pool.onTick(isDiskFull());
+        snapshotFiles.onTick(isDiskFull());
         ticksSinceSpaceCheck++;
         segmentTickCount++;
         boolean isActive = isDiskFull() || writer.getLastBatchNumber() != batchCountAtSpaceCheck;
@@ -167,10 +174,10 @@ public final class SegmentStore {
         return writer.getPosition() > (segmentTickCount + 1) * FAST_BYTES_PER_TICK;
     }
 
-    /** Deletes a snapshot once the state that no longer refers to it is durable. */
-    void deleteSnapshot(int shardId, SnapshotInfo snapshot) {
+    /** Releases the file of a snapshot once the state that no longer refers to it is durable. */
+    void releaseSnapshot(int shardId, SnapshotInfo snapshot) {
         String name = SnapshotInfo.getFileName(shardId, snapshot.fileId());
-        runWhenDurable(() -> bulkQueue.submitCleanup(() -> environment.disk().deleteFile(name)));
+        runWhenDurable(() -> snapshotFiles.releaseFile(name, snapshot.byteCount(), isDiskFull()));
     }
 
     private void onSpaceChecked(long byteCount) {

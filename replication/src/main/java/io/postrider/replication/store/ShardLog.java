@@ -298,7 +298,7 @@ public final class ShardLog {
         snapshot = newSnapshot;
         saveState();
         if (previous != null) {
-            store.deleteSnapshot(getShardId(), previous);
+            store.releaseSnapshot(getShardId(), previous);
         }
     }
 }
