@@ -52,16 +52,23 @@ public final class NodePageAllocator implements PageAllocator {
     }
 
     @Override
-    public synchronized ByteBuffer allocatePage(int byteCount) {
+    public ByteBuffer allocatePage(int byteCount) {
         int pageBytes = byteCount <= PAGE_BYTES ? PAGE_BYTES : Integer.highestOneBit(byteCount - 1) << 1;
+        ByteBuffer page = takeOrReservePage(pageBytes);
+        // The page faults of new memory can take milliseconds, for which the lock would stop every loop.
+        return (page == null ? ByteBuffer.allocateDirect(pageBytes) : page.clear()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Returns null if the caller must allocate the page, which is then already counted. */
+    private synchronized @Nullable ByteBuffer takeOrReservePage(int pageBytes) {
         SizeClass sizeClass = getSizeClass(pageBytes);
         while (true) {
             ByteBuffer page = usedMemoryBytes + pageBytes > budgetBytes ? allocateFilePage(sizeClass, pageBytes) : null;
-            if (page == null && usedMemoryBytes <= 2 * budgetBytes) {
-                page = allocateMemoryPage(sizeClass, pageBytes);
-            }
             if (page != null) {
-                return page.clear().order(ByteOrder.LITTLE_ENDIAN);
+                return page;
+            }
+            if (usedMemoryBytes <= 2 * budgetBytes) {
+                return takeOrReserveMemoryPage(sizeClass, pageBytes);
             }
             waitForSpace();
         }
@@ -112,15 +119,14 @@ public final class NodePageAllocator implements PageAllocator {
         return sizeClasses.computeIfAbsent(pageBytes, _ -> new SizeClass(new ArrayDeque<>(), new LinkedHashSet<>()));
     }
 
-    private ByteBuffer allocateMemoryPage(SizeClass sizeClass, int pageBytes) {
+    private @Nullable ByteBuffer takeOrReserveMemoryPage(SizeClass sizeClass, int pageBytes) {
         usedMemoryBytes += pageBytes;
         ByteBuffer page = sizeClass.freePages().poll();
         if (page != null) {
             freeMemoryBytes -= pageBytes;
-            return page;
         }
         trimFreePages();
-        return ByteBuffer.allocateDirect(pageBytes);
+        return page;
     }
 
     /** Returns null if the disk is full. Committed messages then use up to twice the budget, while the log refuses new ones. */
