@@ -33,11 +33,11 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
     private static final int MIN_SHORT_PAUSE_CORE_COUNT = 8;
 
     /**
-     * For busy nodes with few collector threads. They miss a short pause goal, and the small young generation that G1 then
-     * chooses promotes most entries in flight. See journal/heap-expansion.md.
+     * For busy nodes with few collector threads, whose marking cannot keep up if log entries in flight are promoted. Those
+     * die in the survivor space of a large young generation instead. See journal/heap-expansion.md.
      */
     private static final List<String> LONGER_PAUSE_OPTIONS =
-            List.of("-XX:MaxGCPauseMillis=10", "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=15");
+            List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1", "-XX:SurvivorRatio=3");
 
     /**
      * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
@@ -115,14 +115,19 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
             // Otherwise glibc keeps the largest working memory that each compiler thread has ever had.
             options.add("-XX:TrimNativeHeapInterval=300000");
         }
-        if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + heapMib / 4 + "m"));
+        boolean hasDefaultHeap = overrides.stream().noneMatch(option -> option.startsWith("-Xmx"));
+        long initialHeapMib = heapMib / 4;
+        if (hasDefaultHeap) {
+            options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + initialHeapMib + "m"));
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(
                     processorCount == 1 && heapMib <= MAX_SERIAL_HEAP_MIB ? List.of("-XX:+UseSerialGC") : G1_OPTIONS);
             if (processorCount >= MIN_PRE_TOUCH_CORE_COUNT && processorCount < MIN_SHORT_PAUSE_CORE_COUNT) {
                 options.addAll(LONGER_PAUSE_OPTIONS);
+                if (hasDefaultHeap) {
+                    options.add("-XX:NewSize=" + initialHeapMib * 3 / 10 + "m");
+                }
             }
         }
         if (coreCount < 1) {
