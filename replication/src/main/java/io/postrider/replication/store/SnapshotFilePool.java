@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class SnapshotFilePool {
     /** Less than the time after which an idle shard takes its last snapshot, which therefore gets a file of its own size. */
-    private static final int EXPIRY_TICKS = 90;
+    private static final int EXPIRY_TICKS = 35;
 
     private static final int MAX_SPARE_COUNT = 3;
     private static final int MAX_SIZE_FACTOR = 4;

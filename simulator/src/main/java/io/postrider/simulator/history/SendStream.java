@@ -38,7 +38,19 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     }
 
     public SentMessage sendMessage(int paddingBytes) {
+        return sendMessage(history.createMessage(mailbox, paddingBytes, this, null));
+    }
+
+    public void sendIncompressibleMessage(int paddingBytes) {
         SentMessage message = history.createMessage(mailbox, paddingBytes, this, null);
+        byte[] padding = new byte[paddingBytes];
+        history.scheduler.getRandom().nextBytes(padding);
+        System.arraycopy(
+                padding, 0, message.body, message.body.length - 2 * SentMessage.TAG_BYTES - paddingBytes, paddingBytes);
+        sendMessage(message);
+    }
+
+    private SentMessage sendMessage(SentMessage message) {
         messages.add(message);
         channel.send(message.body.clone());
         return message;

@@ -15,7 +15,7 @@ public final class SentMessage {
     private static final long MARKER = 0x9d3c_71e5_a4b8_c6f7L;
 
     /** The size of the marker and the id. */
-    private static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
+    static final int TAG_BYTES = Long.BYTES + Integer.BYTES;
 
     public final int id;
     public final String mailbox;
