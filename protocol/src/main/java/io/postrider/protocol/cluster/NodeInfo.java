@@ -25,7 +25,12 @@ public record NodeInfo(long id, String host, int port, int loopCount, String reg
 
     /** Compares by id, because addresses in {@code nodes} may be stale. */
     public boolean isIn(List<NodeInfo> nodes) {
-        return nodes.stream().anyMatch(node -> node.id == id);
+        for (NodeInfo node : nodes) {
+            if (node.id == id) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the index of the event loop that hosts this node's replica of {@code shardId}. */

@@ -30,6 +30,19 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
     private static final List<String> G1_OPTIONS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:MaxTenuringThreshold=0", "-XX:GCTimeRatio=2");
 
+    /**
+     * This code runs once per frame, also for the heartbeats of an idle node. Inlining it into each of its callers would cost
+     * the compiler more time than it saves. See journal/idle-cpu.md.
+     */
+    private static final List<String> PACKAGES_WITHOUT_INLINING = List.of(
+            "io.netty.channel",
+            "io.netty.util.concurrent",
+            "io.postrider.transport",
+            "io.postrider.replication.host",
+            "io.postrider.replication.raft",
+            "io.postrider.replication.wire",
+            "io.postrider.server.node");
+
     private static final int MIN_SHORT_PAUSE_CORE_COUNT = 8;
 
     /**
@@ -132,6 +145,9 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
         }
         if (coreCount < 1) {
             options.addAll(isDeployed && coreCount >= 1.0 / 3 ? DEPLOYED_SHARED_CORE_OPTIONS : SHARED_CORE_OPTIONS);
+        } else {
+            options.add("-XX:CompileCommand=quiet");
+            PACKAGES_WITHOUT_INLINING.forEach(name -> options.add("-XX:CompileCommand=dontinline," + name + ".*::*"));
         }
         options.addAll(overrides);
         return options;
