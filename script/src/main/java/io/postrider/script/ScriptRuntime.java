@@ -11,14 +11,12 @@ import io.postrider.script.jvm.JavaRuntime;
 import io.postrider.script.worker.EngineFactory;
 import io.postrider.script.worker.ProcessServices;
 import io.postrider.script.worker.Watchdog;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs the handlers and controllers of one process. */
 public final class ScriptRuntime implements AutoCloseable {
     private final Watchdog watchdog = new Watchdog();
     private final SandboxPool sandboxes;
     private final EngineFactory engines;
-    private final AtomicBoolean hasStartedWarmUp = new AtomicBoolean();
 
     public ScriptRuntime(Limits limits) {
         sandboxes = new SandboxPool(limits);
@@ -26,14 +24,14 @@ public final class ScriptRuntime implements AutoCloseable {
                 new ProcessServices(limits, watchdog, sandboxes::openRuntime, JavaRuntime.createFactory(limits)));
     }
 
-    /**
-     * Returns the engine of one event loop, whose handlers see {@code node} as {@code ctx.location}. The first call
-     * starts GraalJS in the background.
-     */
+    /** Starts GraalJS in the background. Otherwise it starts at its first use. */
+    public void startWarmUp(NodeInfo node) {
+        WarmUp.start(engines.createHandlerEngine(Runnable::run, node));
+    }
+
+    /** Returns the engine of one event loop, whose handlers see {@code node} as {@code ctx.location}. */
     public HandlerEngine createHandlerEngine(EventLoop loop, NodeInfo node) {
-        if (!hasStartedWarmUp.getAndSet(true)) {
-            WarmUp.start(engines.createHandlerEngine(Runnable::run, node));
-        }
+
         return engines.createHandlerEngine(loop::execute, node);
     }
 

@@ -34,6 +34,10 @@ public final class Fixtures {
     public static final ScriptRuntime RUNTIME = new ScriptRuntime(Limits.DEFAULT);
     public static final HandlerEngine ENGINE = RUNTIME.createHandlerEngine(LOOP, NODE);
 
+    static {
+        RUNTIME.startWarmUp(NODE);
+    }
+
     private Fixtures() {}
 
     public static GroupDefinition defineGroup(String source) {

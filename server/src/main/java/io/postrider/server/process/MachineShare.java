@@ -18,6 +18,9 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
     /** Up to this heap size a full collection by one thread is shorter than an election timeout. */
     private static final long MAX_SERIAL_HEAP_MIB = 1 << 10;
 
+    /** G1's default regions for such a heap make a frame of entries humongous, and those start marking cycles. */
+    private static final long MAX_SMALL_REGION_HEAP_MIB = 4 << 10;
+
     /** Page faults on untouched heap triple the pauses on a virtual machine. With fewer cores, start-up time matters more. */
     private static final int MIN_PRE_TOUCH_CORE_COUNT = 4;
 
@@ -122,7 +125,10 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
         List<String> options = new ArrayList<>(List.of(
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-XX:MetaspaceSize=256m",
-                "-XX:+UseCompactObjectHeaders"));
+                "-XX:+UseCompactObjectHeaders",
+                // The default table grows too late for the classes that a node loads; see journal/restart-time.md.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:SymbolTableSize=524288"));
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
             // Otherwise glibc keeps the largest working memory that each compiler thread has ever had.
@@ -132,6 +138,9 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
         long initialHeapMib = heapMib / 4;
         if (hasDefaultHeap) {
             options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + initialHeapMib + "m"));
+            if (heapMib > MAX_SERIAL_HEAP_MIB && heapMib <= MAX_SMALL_REGION_HEAP_MIB) {
+                options.add("-XX:G1HeapRegionSize=4m");
+            }
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(

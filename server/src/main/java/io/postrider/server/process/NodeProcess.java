@@ -4,8 +4,8 @@ import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
-import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
 import io.postrider.server.http.HttpServer;
@@ -22,6 +22,7 @@ import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess implements NodeMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
     private static final long LOOP_TIMEOUT_SECONDS = 10;
+    private static final long WARM_UP_POLL_INTERVAL_MS = 500;
+    private static final int MAX_WARM_UP_POLL_COUNT = 60;
 
     private final NodeOptions options;
     private final DataDirectory directory;
@@ -66,6 +69,7 @@ final class NodeProcess implements NodeMonitor {
                 options.region(),
                 options.site(),
                 options.machine());
+        boolean isRestart = Files.exists(directory.getLoopDirectory(0));
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
         NodeConfig config = new NodeConfig(
@@ -75,10 +79,18 @@ final class NodeProcess implements NodeMonitor {
                 cluster.failureDomain(),
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 settings);
-        List<LoopEnvironment> environments = createEnvironments(self, cluster.limits());
+        ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
+
+        List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
         runtime.start(failureHandler::accept);
-        startMoveWarmUp(environments.getLast(), self);
+        // On one core the engine's start would delay the replicas, which a quorum may be waiting for.
+        boolean defersWarmUp = isRestart && coreCount == 1;
+        LoopEnvironment lastEnvironment = environments.getLast();
+        runWhenLeading(lastEnvironment.loop(), defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0, () -> {
+            scripts.startWarmUp(self);
+            startMoveWarmUp(lastEnvironment, self);
+        });
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
                 new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
@@ -139,8 +151,7 @@ final class NodeProcess implements NodeMonitor {
         }
     }
 
-    private List<LoopEnvironment> createEnvironments(NodeInfo self, Limits limits) throws IOException {
-        ScriptRuntime scripts = new ScriptRuntime(limits);
+    private List<LoopEnvironment> createEnvironments(NodeInfo self, ScriptRuntime scripts) throws IOException {
         List<LoopEnvironment> environments = new ArrayList<>();
         for (int index = 0; index < self.loopCount(); index++) {
             TransportLoop loop = transport.getLoop(index);
@@ -156,6 +167,18 @@ final class NodeProcess implements NodeMonitor {
                     pages));
         }
         return environments;
+    }
+
+    /** Runs {@code task} once this node leads a data shard, or after {@code maxPollCount} polls. */
+    private void runWhenLeading(EventLoop loop, int maxPollCount, Runnable task) {
+        if (maxPollCount == 0) {
+            task.run();
+            return;
+        }
+        runtime.collectReport(report -> loop.execute(() -> loop.schedule(
+                WARM_UP_POLL_INTERVAL_MS,
+                TimeUnit.MILLISECONDS,
+                () -> runWhenLeading(loop, report.shards().isEmpty() ? maxPollCount - 1 : 0, task))));
     }
 
     /** Two hops link the code. A node with spare cores makes enough of them to compile the message path too. */
