@@ -63,6 +63,11 @@ public final class ReplicaHost {
         return replicas.values().stream().map(ShardReplica::getHandle).toList();
     }
 
+    /** Returns whether a replica restores a snapshot or has much of its log left to apply. */
+    public boolean hasApplyBacklog() {
+        return replicas.values().stream().anyMatch(ShardReplica::hasApplyBacklog);
+    }
+
     public @Nullable Replica getReplica(int shardId) {
         ShardReplica replica = replicas.get(shardId);
         return replica == null ? null : replica.getHandle();

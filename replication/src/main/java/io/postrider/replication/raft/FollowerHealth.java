@@ -88,7 +88,7 @@ public final class FollowerHealth {
         return reported != null
                 && isResponsive()
                 && !reported.isRecovering()
-                && matchIndex > 0
+                && matchIndex >= Math.max(1, recentCommitIndexes[0])
                 && reported.appliedIndex() >= recentCommitIndexes[0];
     }
 

@@ -80,15 +80,21 @@ final class LeadershipTransfer {
         if (target == null || !target.isCaughtUp()) {
             return;
         }
-        if (caughtUpAge == null) {
+        boolean isFirstOffer = caughtUpAge == null;
+        if (isFirstOffer) {
             caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
             boolean isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
                     > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
             warmUpMs = isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0;
         }
-        if (pendingOffer == null && caughtUpAge.getElapsedMs() >= warmUpMs) {
+        // The first offer makes the node compile the handlers during the warm-up.
+        if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
             offerLeadership(loop.getAgent().getAddresses().resolveNode(target.node()), plan.version());
         }
+    }
+
+    private boolean isTargetWarm() {
+        return caughtUpAge != null && caughtUpAge.getElapsedMs() >= warmUpMs;
     }
 
     private long countAcceptedMessages() {
@@ -106,7 +112,9 @@ final class LeadershipTransfer {
                 response -> {
                     pendingOffer =
                             OFFER_BACKOFF.scheduleRetry(router.getLoop(), transferCount, () -> pendingOffer = null);
-                    if (response instanceof Response.Done && replica.transferLeadership(target.id())) {
+                    if (response instanceof Response.Done
+                            && isTargetWarm()
+                            && replica.transferLeadership(target.id())) {
                         transferCount++;
                         LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
                     }

@@ -157,8 +157,10 @@ final class ShardSupervisor {
         }
     }
 
+    /** A loop that replays other shards would answer too slowly to keep the leadership. */
     private boolean acceptsLeadership(long planVersion) {
         return !loop.isStopping()
+                && !loop.getHost().hasApplyBacklog()
                 && (plan == null
                         || plan.version() <= planVersion
                         || plan.getDesiredLeaderId() == agent.getConfig().node().id());

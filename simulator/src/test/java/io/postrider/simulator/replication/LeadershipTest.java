@@ -62,6 +62,15 @@ class LeadershipTest {
     }
 
     @Test
+    void transferToFollowerWithStalledDiskIsRefused() {
+        cluster.nodes.get(2).disk.limitFreeBytes(0);
+        cluster.proposeEntry(0, 15_000, null);
+        cluster.scheduler.runFor(2000);
+
+        assertThat(cluster.waitForLeader(0).transferLeadership(3)).isFalse();
+    }
+
+    @Test
     void transferAppliesEarlierProposalsWithTheirAttachments() {
         boolean[] isApplied = {false};
         cluster.proposeEntry(0, 10_000, () -> isApplied[0] = true);
