@@ -6,21 +6,33 @@ Each check yields one description per violation.
 import json
 import sys
 from collections import Counter
+from itertools import product
 from pathlib import Path
 
 import cluster_checks
 import load_checks
 import probe_checks
-from history import History, group_by, read_history
+from history import History, compute_overlap_ms, group_by, read_history
 from load_checks import list_expected_instances
 
 CHECKS = load_checks.CHECKS + probe_checks.CHECKS + cluster_checks.CHECKS
+CONDITIONS = [
+    *(f"{scope} vetoes" for scope in ("mailbox", "site", "cluster")),
+    *map(" ".join, product(("create", "send", "move", "attach", "delete"), ("notApplied", "unknown"))),
+    "failovers with overdue timers",
+    "full outboxes",
+    "expired channels",
+    "plans from exact traffic",
+    "recovered shards",
+    "drained nodes",
+]
 
 
 def summarize_history(history):
-    timed_calls = {name: calls for name, calls in history.calls.items() if calls and name != "send"}
+    timed_calls = {name: calls for name, calls in history.calls.items() if calls and name not in ("send", "oldBuild")}
     return {
         "savedMessages": sum(map(len, list_expected_instances(history).values())),
+        "outageMs": sum(outage["endMs"] - outage["startMs"] for outage in history.calls["outage"]),
         "senderInstances": len(group_by(history.calls["open"], "sender", "instance")),
         "tracedRuns": Counter(run["kind"] for runs in history.traces.values() for run in runs),
         "calls": {name: len(calls) for name, calls in timed_calls.items()},
@@ -29,16 +41,34 @@ def summarize_history(history):
     }
 
 
+def summarize_faults(history):
+    """Yields the longest waits of each fault. A wait counts for the fault with which it overlaps most."""
+    faults = sorted(history.calls["fault"], key=lambda fault: fault["startMs"])
+    waits = group_by(cluster_checks.list_acknowledgement_waits(history), "language")
+    moves = history.calls["move"] + [call for call in history.failures if call["operation"] == "move"]
+    longest = [Counter() for _ in faults]
+    for name, calls in {"scriptAckMs": waits["script"], "pythonAckMs": waits["python"], "moveMs": moves}.items():
+        for call in calls:
+            overlaps = [compute_overlap_ms(call, [fault]) for fault in faults]
+            if any(overlaps):
+                longest[overlaps.index(max(overlaps))] |= {name: call["endMs"] - call["startMs"]}
+    for fault, durations in zip(faults, longest):
+        yield {"fault": fault["name"], "startMs": fault["startMs"], **durations}
+
+
 def check_directory(directory):
     """Prints a summary and the first violations of each check. Returns the number of violations."""
     history = History(*read_history(directory))
     print(json.dumps(summarize_history(history)))
+    for summary in summarize_faults(history):
+        print(json.dumps(summary))
     violation_count = 0
     for check in CHECKS:
         violations = list(check(history))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *(text[:500] for text in violations[:3]), sep="\n  ")
-    print(json.dumps({"coverage": history.coverage}))
+    not_checked = [condition for condition in CONDITIONS if not history.coverage[condition]]
+    print(json.dumps({"coverage": history.coverage, "notChecked": not_checked}))
     return violation_count
 
 

@@ -14,6 +14,12 @@ def get_time_ms():
     return time.time_ns() // 1_000_000
 
 
+def wait_until(condition, timeout_seconds):
+    deadline = time.monotonic() + timeout_seconds
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.2)
+
+
 def run_command(cluster, *arguments):
     return subprocess.run([POSTRIDER, *arguments, "--cluster", cluster], capture_output=True, text=True)
 

@@ -1,7 +1,7 @@
 """Checks of the senders, subscribers, readers, movers and traced groups."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import pairwise, product
 
 from history import Watermark, group_by
 
@@ -11,7 +11,8 @@ FAILURE_PERIOD = 97
 TIMER_PERIOD_MS = 400
 EXPECTED_PERMANENT_ERRORS = {("open", "SENDER_FENCED"), ("flush", "SENDER_FENCED")}
 REQUIRED_OPERATIONS = """flush move read replace delete acknowledge listDeadLetters logs status readIdle readHttp
-    probeControllers probeLimits probeEffects probeSuspension probePlans probeOutcomes probeHttp""".split()
+    probeControllers probeLimits probeEffects probeSuspension probePlans probeOutcomes probeHttp probeLatePlans
+    rereadOutcomes attach detach create exists describe sendMessage repeatIdleRequest""".split()
 
 
 def identify_message(message):
@@ -39,6 +40,13 @@ def check_completion(history):
     for operation in REQUIRED_OPERATIONS:
         if not history.calls[operation]:
             yield f"no {operation} call succeeded"
+    final_reads = {(call["mailbox"], call["group"]) for call in history.calls["read"] if call["isFinal"]}
+    sources = history.settings["sources"]
+    for key in {*product(sources, ("main", "tally")), (history.settings["hot"], "tally")} - final_reads:
+        yield f"{key} has no final read"
+    for group, mailboxes in {"main": sources, "rejecting": sources[::4], "suspending": sources[1::4]}.items():
+        for key in set(product(mailboxes, [group])) - history.traces.keys():
+            yield f"{key} reported no run"
 
 
 def check_errors(history):

@@ -1,5 +1,6 @@
 """Checks of the scenarios in probes.js, the HTTP probe and the idle mailboxes."""
 
+from collections import Counter
 from itertools import product
 
 from history import compute_overlap_ms
@@ -14,7 +15,11 @@ HOOKS_BY_OPERATION = {
 }
 FORWARDED_COPY_COUNT = 4
 DELETE_EFFECT_TIMEOUT_MS = 30_000
+EXPECTED_EFFECT_EVENTS = [[1, 2, 3, 4], [2, 3], [5], "end"]
 MAX_ENVELOPE_BYTES = 256
+MIN_TRAFFIC_AGE_MS = 60_000
+# Two minutes, and one for each sweep that coincides with a move or failover.
+MAX_EXPIRY_DELAY_MINUTES = 6
 
 
 def is_refusal(error, code, text):
@@ -22,16 +27,14 @@ def is_refusal(error, code, text):
 
 
 def check_controllers(history):
-    faults = history.calls["fault"] + history.calls["outage"]
     for call in history.calls["probeControllers"]:
         result, vetoed_effect_count = call["result"], 0
-        # A node that gets no answer from the catalog applies the cluster and site controllers that it saw last.
-        may_be_stale = "mailbox" not in result["scopes"][0] and compute_overlap_ms(call, faults) > 0
+        may_be_stale = "mailbox" not in result["scopes"][0] and compute_overlap_ms(call, history.calls["oldBuild"]) > 0
         for phase, (operation, hooks) in product(("installed", "removed"), HOOKS_BY_OPERATION.items()):
             veto = next(iter(hooks.intersection(result["hooks"])), None)
             refusals, is_applied = result[phase]["refusals"], result[phase]["isApplied"][operation]
             context = f"{call['prefix']}: {operation} with {veto=} {phase} at {result['scopes']} has {is_applied=}"
-            history.coverage["vetoes"] += not is_applied
+            history.coverage[f"{next(iter(result['scopes'][0]), 'cluster')} vetoes"] += not is_applied
             if is_applied != (veto is None or phase == "removed"):
                 if veto and may_be_stale:
                     history.coverage["requests that a stale controller decided"] += 1
@@ -87,10 +90,12 @@ def check_effects(history):
         subjects = [letter["subject"] for letter in result["deadLetters"] if not letter["subject"].startswith("move")]
         if call["endMs"] - call["startMs"] > DELETE_EFFECT_TIMEOUT_MS and any(s.startswith("delete") for s in subjects):
             history.coverage["delete effects that timed out"] += 1
+            if not Counter(map(str, result["events"])) <= Counter(map(str, EXPECTED_EFFECT_EVENTS)):
+                yield f"{call['prefix']}: an effect was repeated or reordered after a slow deletion: {result}"
             continue
         # Each group has its own cursor, so the first two may reach their detach in either order.
         events = sorted(result["events"][:2], key=str) + result["events"][2:]
-        if events != [[1, 2, 3, 4], [2, 3], [5], "end"] or result["child"]:
+        if events != EXPECTED_EFFECT_EVENTS or result["child"]:
             yield f"{call['prefix']}: the effects did not apply once and in order: {result}"
         if subjects != [f"send {call['prefix']}child"]:
             yield f"{call['prefix']}: expected one undeliverable send, but found {result['deadLetters']}"
@@ -110,13 +115,15 @@ def check_suspension(history):
 
 
 def check_plans(history):
-    for call in history.calls["probePlans"]:
+    for call in history.calls["probePlans"] + history.calls["probeLatePlans"]:
         result, expected_plans = call["result"], []
+        exemptions = history.calls["oldBuild"] + history.calls["clockSkew"]
+        may_be_aged = call["endMs"] - call["startMs"] > MIN_TRAFFIC_AGE_MS or compute_overlap_ms(call, exemptions) > 0
+        history.coverage["plans from exact traffic"] += not may_be_aged
         for state in result["states"]:
             counts = {item["site"]: item["messageCount"] for item in state["traffic"]}
             sent = {result["majoritySite"]: 30, result["minoritySite"]: 20}
-            # Traffic ages early after moves and failovers, so a round that a fault delayed may find less.
-            if not counts.items() <= sent.items() or counts != sent and call["endMs"] - call["startMs"] < 3500:
+            if not counts.items() <= sent.items() or counts != sent and not may_be_aged:
                 yield f"wrong traffic: {call}"
             site = max(counts.keys() & state["sites"], key=counts.get, default=state["site"])
             expected_plans.append([] if site == state["site"] else [{"name": result["mailbox"], "site": site}])
@@ -125,7 +132,7 @@ def check_plans(history):
 
 
 def check_outcomes(history):
-    for call in history.calls["probeOutcomes"]:
+    for call in history.calls["probeOutcomes"] + history.calls["rereadOutcomes"]:
         for operation, outcomes in call["result"]["outcomes"].items():
             for mailbox, outcome in outcomes.items():
                 state = call["result"]["states"].get(mailbox, {})
@@ -149,7 +156,11 @@ def check_http(history):
             yield f"wrong responses after sequence {3 * index}: {call}"
     for call in history.calls["repeatIdleRequest"]:
         history.coverage["expired channels"] += call["result"] == "SENDER_EXPIRED"
-        if call["result"] not in (1, "SENDER_EXPIRED"):
+        overdue_minutes = (call["endMs"] - call["idleSinceMs"]) / 60_000 - history.settings["limits"][
+            "idleChannelMinutes"
+        ]
+        may_expire = overdue_minutes >= 0 or bool(history.calls["clockSkew"])
+        if call["result"] not in [1] * (overdue_minutes < MAX_EXPIRY_DELAY_MINUTES) + ["SENDER_EXPIRED"] * may_expire:
             yield f"wrong response on an idle channel: {call}"
     for call in history.calls["readHttp"]:
         if call["result"] != ["idle", *range(1, 3 * len(history.calls["probeHttp"]) + 1)]:

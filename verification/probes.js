@@ -7,9 +7,9 @@ const listIndices = (count) => Array.from({ length: count }, (_, index) => index
 
 /** One execution of a probe. Its mailboxes share a prefix, and no other client uses them. */
 class Round {
-  constructor(probe, index) {
+  constructor(clientName, index) {
     this.index = index;
-    this.prefix = `${settings.prefix}/${probe}/${index}/`;
+    this.prefix = `${settings.prefix}/${clientName}/${index}/`;
     this.nodes = this.retry('listNodes', () => listNodes(CALL_OPTIONS)).filter(({ state }) => state !== 'retired');
   }
 
@@ -62,6 +62,10 @@ class Round {
   readEvents(mailbox, group = recorder) {
     this.waitUntilHandled(mailbox);
     return this.retry('read', () => getBriefcase(mailbox, group, CALL_OPTIONS)).events;
+  }
+
+  deleteMailboxes() {
+    this.retry('delete', () => deleteMailbox(`${this.prefix}*`, { ...CALL_OPTIONS, force: true, allowEmpty: true }));
   }
 
   listDeadLetters() {
@@ -235,8 +239,8 @@ function probeSuspension(round) {
   return { value: serializeValue(value), suspended, refusal, events, unhandledCount: result.unhandledCount };
 }
 
-/** Sends from two sites, moves the mailbox, and plans its next move. */
-function probePlans(round) {
+/** Sends from two sites, moves the mailbox once and then until `planAtMs`, and plans its next move. */
+function probePlans(round, planAtMs = 0) {
   const mailbox = round.createMailbox('main', { groups: recorder });
   const majoritySite = pickRandom(round.nodes).site;
   const minoritySite = pickRandom(round.nodes.filter(({ site }) => site !== majoritySite)).site;
@@ -244,6 +248,7 @@ function probePlans(round) {
   round.moveAtRandom(mailbox);
   round.sendBodies(mailbox, listIndices(20), { site: minoritySite });
   sleep(500);
+  for (; Date.now() < planAtMs; sleep(1000)) round.moveAtRandom(mailbox);
   const observeState = () => {
     const { site, traffic } = round.describeMailbox(mailbox);
     const nodes = round.retry('listNodes', () => listNodes(CALL_OPTIONS));
@@ -255,11 +260,11 @@ function probePlans(round) {
   return { mailbox, majoritySite, minoritySite, plan, states: [before, observeState()] };
 }
 
-/** Calls `call` with a timeout of 1 ms to 3 s. Returns 'applied', 'notApplied' or 'unknown' by mailbox name. */
+/** Calls `call` with a timeout of 1 ms to 30 s. Returns 'applied', 'notApplied' or 'unknown' by mailbox name. */
 function getOutcomes(names, call) {
   const outcomes = Object.fromEntries(names.map((name) => [name, 'applied']));
   try {
-    if (names.length > 0) call(Math.ceil(3000 ** Math.random()));
+    if (names.length > 0) call(Math.ceil(30_000 ** Math.random()));
   } catch (error) {
     if (!error.retryable) throw error;
     for (const name of names) {
@@ -285,18 +290,37 @@ function probeOutcomes(round) {
     delete: getOutcomes(deleted, (timeoutMs) => deleteMailbox(deleted, { timeoutMs })),
   };
   sleep(300);
-  const states = {};
-  for (const { name, epoch, groups } of round.retry('list', () => listMailboxes(`${round.prefix}*`, CALL_OPTIONS))) {
-    states[name] = { epoch, groupCount: groups.length, events: kept.includes(name) ? round.readEvents(name) : [] };
-  }
-  return { outcomes, states };
+  const readOutcomes = () => {
+    const states = {};
+    for (const { name, epoch, groups } of round.retry('list', () => listMailboxes(`${round.prefix}*`, CALL_OPTIONS))) {
+      states[name] = { epoch, groupCount: groups.length, events: kept.includes(name) ? round.readEvents(name) : [] };
+    }
+    return { outcomes, states };
+  };
+  // A request that a fault delayed could apply long after its call has failed.
+  round.finalStep = () => recordCall('rereadOutcomes', { prefix: round.prefix }, readOutcomes);
+  return readOutcomes();
 }
 
-const probes = { probeControllers, probeLimits, probeEffects, probeSuspension, probePlans, probeOutcomes };
+const probes = {
+  probeControllers,
+  probeLimits,
+  probeEffects,
+  probeSuspension,
+  probePlans,
+  probeLatePlans: (round) => probePlans(round, Math.min(Date.now() + 55_000, settings.endMs)),
+  probeOutcomes,
+};
 const probe = args[0];
+const unfinishedRounds = [];
 for (let index = 0; isRunning(); index++) {
-  const round = new Round(probe, index);
+  const round = new Round(settings.name, index);
   recordCall(probe, { prefix: round.prefix }, () => probes[probe](round));
-  round.retry('delete', () => deleteMailbox(`${round.prefix}*`, { ...CALL_OPTIONS, force: true, allowEmpty: true }));
+  if (round.finalStep) unfinishedRounds.push(round);
+  else round.deleteMailboxes();
   sleep(100);
+}
+for (const round of unfinishedRounds) {
+  round.finalStep();
+  round.deleteMailboxes();
 }

@@ -99,7 +99,7 @@ def probe_http(_, settings):
         response = post_json(cluster, "/v1/messages", request)
         return response["error"]["code"] if "error" in response else response["lastSequence"]
 
-    idle = open_channel("idle")
+    idle, idle_since_ms = open_channel("idle"), get_time_ms()
     send_bodies(idle, 1, "idle")
     previous = open_channel("active")
     for base in itertools.takewhile(lambda _: get_time_ms() < settings["endMs"], itertools.count(0, 3)):
@@ -115,7 +115,7 @@ def probe_http(_, settings):
         print_record("probeHttp", startMs=start_ms, result=responses)
         previous = opened
         time.sleep(0.2)
-    retry_call("repeatIdleRequest", lambda: send_bodies(idle, 1, "idle"))
+    retry_call("repeatIdleRequest", lambda: send_bodies(idle, 1, "idle"), idleSinceMs=idle_since_ms)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Shows that every check accepts a recorded history and rejects a copy with a planted violation.
 
-The fixture is the JSON of `read_history` for a run of local_run.py with the faults `recover` and `drain`.
+The fixture is the JSON of `read_history` for a run of local_run.py with the faults `recover`, `drain` and `drain_node`.
 """
 
 import json
@@ -170,8 +170,6 @@ class CheckTest(unittest.TestCase):
         self.assert_violation(load_checks.check_logs, "log lines")
 
     def test_rejects_an_ignored_veto(self):
-        for operation in ("fault", "outage"):
-            self.restore_later(self.history.calls[operation]).clear()
         result = self.find_result("probeControllers", lambda result: result["hooks"])
         result.update(installed=result["removed"], deadLetters=[])
         self.assert_violation(probe_checks.check_controllers, "is_applied=True")
@@ -183,11 +181,9 @@ class CheckTest(unittest.TestCase):
         for expected_text in ("returned None", "vetoed effects"):
             self.assert_violation(probe_checks.check_controllers, expected_text)
 
-    def test_rejects_a_stale_mailbox_controller_during_a_fault(self):
+    def test_rejects_a_stale_cluster_controller_during_a_fault(self):
         self.find_calls("fault")[0].update(startMs=0, endMs=2 * SETTINGS["endMs"])
-        result = self.find_result(
-            "probeControllers", lambda result: result["hooks"] and "mailbox" in result["scopes"][0]
-        )
+        result = self.find_result("probeControllers", lambda result: result["hooks"] and result["scopes"] == [{}])
         result.update(removed=result["installed"], deadLetters=2 * result["deadLetters"])
         self.assert_violation(probe_checks.check_controllers, "is_applied=False")
 
@@ -262,13 +258,66 @@ class CheckTest(unittest.TestCase):
             self.assert_violation(cluster_checks.check_availability, expected_text)
 
     def test_rejects_an_incomplete_drain(self):
-        call = self.find_calls("drain")[0]
+        call = next(call for call in self.find_calls("drain") if call["arguments"][0] == "--machine")
         node = next(node for node in call["statusAfter"]["nodes"] if node["machine"] == call["arguments"][-1])
         node["mailboxCount"] = 1
         call["endMs"] = call["startMs"]
         self.restore_later(self.messages[-1])["node"] = node["id"]
         for expected_text in ("the drain of", "a retired node"):
             self.assert_violation(cluster_checks.check_drains, expected_text)
+
+    def test_rejects_a_drain_of_the_wrong_node(self):
+        call = next(call for call in self.find_calls("drain") if call["arguments"][0] == "--node")
+        call["arguments"][1] = next(node["id"] for node in call["statusAfter"]["nodes"] if node["state"] == "up")
+        for expected_text in ("and left", "also retired"):
+            self.assert_violation(cluster_checks.check_drains, expected_text)
+
+    def test_rejects_a_tail_with_a_gap(self):
+        self.find_result("tail", lambda result: result["exitCode"] == 0)["messages"].pop(5)
+        for expected_text in ("not a contiguous range", "exited with 0 after 999"):
+            self.assert_violation(cluster_checks.check_tails, expected_text)
+
+    def test_rejects_a_tail_that_replays_old_messages_or_stalls(self):
+        call = self.find_calls("tail")[0]
+        call.update(startMs=SETTINGS["endMs"], endMs=2 * SETTINGS["endMs"])
+        call["result"].update(exitCode=None, messages=call["result"]["messages"][:5])
+        for expected_text in ("before it started", "stalled before"):
+            self.assert_violation(cluster_checks.check_tails, expected_text)
+
+    def test_rejects_a_stalled_read(self):
+        self.restore_later(self.history.calls["read"][0])["startMs"] -= 200_000
+        self.assert_violation(cluster_checks.check_call_durations, "a call waited")
+
+    def test_rejects_traffic_that_aged_within_a_minute(self):
+        for call in self.find_calls("probeLatePlans"):
+            call["endMs"] = call["startMs"] + 59_000
+            call["result"]["states"][1]["traffic"] = []
+        self.assert_violation(probe_checks.check_plans, "wrong traffic")
+
+    def test_rejects_a_refused_creation_that_applies_later(self):
+        result = self.find_result(
+            "rereadOutcomes", lambda result: "notApplied" in result["outcomes"]["create"].values()
+        )
+        result["states"] = dict.fromkeys(result["outcomes"]["create"], {"epoch": 1})
+        self.assert_violation(probe_checks.check_outcomes, "create of")
+
+    def test_rejects_an_early_and_a_missing_channel_expiry(self):
+        call = self.find_calls("repeatIdleRequest")[0]
+        for result, idle_ms in (("SENDER_EXPIRED", 170_000), (1, 600_000)):
+            call.update(result=result, idleSinceMs=call["endMs"] - idle_ms)
+            self.assert_violation(probe_checks.check_http, "idle channel")
+
+    def test_rejects_a_repeated_effect_after_a_slow_deletion(self):
+        call = self.find_calls("probeEffects")[0]
+        call["endMs"] += 31_000
+        call["result"].update(deadLetters=[{"subject": "delete child"}], events=["end", "end"])
+        self.assert_violation(probe_checks.check_effects, "after a slow deletion")
+
+    def test_rejects_a_history_without_a_final_read_or_a_trace(self):
+        self.restore_later(self.history.calls["read"]).clear()
+        del self.restore_later(self.history.traces)[self.source, "rejecting"]
+        for expected_text in ("no final read", "reported no run"):
+            self.assert_violation(load_checks.check_completion, expected_text)
 
     def test_rejects_a_recovery_without_effect(self):
         for call in self.find_calls("recover"):

@@ -10,17 +10,14 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from tempfile import TemporaryFile
 
-from commands import POSTRIDER, get_status, record_command
+from commands import POSTRIDER, get_status, get_time_ms, record_command, save_record, wait_until
 
 DIRECTORY = Path(__file__).resolve().parent
-COMMANDS = {
-    "script": [POSTRIDER, "run", str(DIRECTORY / "roles.js")],
-    "probe": [POSTRIDER, "run", str(DIRECTORY / "probes.js")],
-    "python": [sys.executable, str(DIRECTORY / "roles.py")],
-}
 LANGUAGES = ["script", "python"]
 COMPLETION_TIMEOUT_SECONDS = 300
+TAIL_COUNT = 1000
 CONTROL_ROLES = 2 * ["moveRandomMailboxes", "readRandomBriefcases"] + [
     "cycleGroups",
     "recreateMailbox",
@@ -34,6 +31,11 @@ class Workload:
         self.options = options
         self.processes = []
         self.is_finished = False
+        self.commands = {
+            "script": [options.client, "run", str(DIRECTORY / "roles.js")],
+            "probe": [options.client, "run", str(DIRECTORY / "probes.js")],
+            "python": [sys.executable, str(DIRECTORY / "roles.py")],
+        }
         prefix = f"check-{random.getrandbits(24):06x}"
         self.settings = {
             "prefix": prefix,
@@ -55,9 +57,10 @@ class Workload:
         argument = json.dumps(
             {**self.settings, "directory": str(DIRECTORY), "name": name, "instance": instance, **settings}
         )
-        environment = {"POSTRIDER_CLUSTER": self.options.cluster, "PYTHONPATH": str(DIRECTORY.parent / "python")}
+        package_directory = Path(self.options.client).resolve().parents[1] / "python"
+        environment = {"POSTRIDER_CLUSTER": self.options.cluster, "PYTHONPATH": str(package_directory)}
         with path.open("w") as history, path.with_suffix(".log").open("w") as log:
-            command = [*COMMANDS[language], role, argument]
+            command = [*self.commands[language], role, argument]
             process = subprocess.Popen(command, stdout=history, stderr=log, env={**os.environ, **environment})
         self.processes.append(process)
         return process, path
@@ -89,6 +92,21 @@ class Workload:
             process.kill()
             process.wait()
 
+    def run_tails(self, mailbox):
+        """Runs `postrider tail --count` repeatedly, and terminates the instance that outlasts the load."""
+        command = [self.options.client, "tail", mailbox, f"--count={TAIL_COUNT}", "--cluster", self.options.cluster]
+        while self.is_sending():
+            with TemporaryFile("w+") as output:
+                fields = {"mailbox": mailbox, "count": TAIL_COUNT, "startMs": get_time_ms()}
+                process = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
+                wait_until(lambda: process.poll() is not None or not self.is_sending(), self.options.seconds)
+                result = {"exitCode": process.poll()}
+                process.terminate()
+                result["stderr"] = process.communicate()[1]
+                output.seek(0)
+                result["messages"] = [json.loads(line) for line in output if line.endswith("\n")]
+            save_record(self.options.output_directory, "tail", **fields, result=result)
+
     def has_end_marker(self, name):
         paths = sorted(self.options.output_directory.glob(f"{name}-*.jsonl"))
         return any('"end"' in path.read_text() for path in paths[-2:])
@@ -102,7 +120,9 @@ class Workload:
             for index, role in enumerate(CONTROL_ROLES)
         ]
         futures += [executor.submit(self.run_client, "probe", probe, probe) for probe in PROBES]
+        futures += [executor.submit(self.run_client, "probe", "probeLatePlans", f"late{index}") for index in range(3)]
         futures.append(executor.submit(self.run_client, "python", "probeHttp", "probeHttp"))
+        futures.append(executor.submit(self.run_tails, sources[0]))
         for language, sink in zip(LANGUAGES, self.settings["sinks"]):
             executor.submit(self.run_subscriber, language, f"{language}-subscriber", sink)
             for suffix, mailboxes, size in [("a", sources, 1), ("b", sources, 3), ("hot", hot, self.options.hot_batch)]:
@@ -134,16 +154,11 @@ class Workload:
                     process.kill()
 
 
-def wait_until(condition, timeout_seconds):
-    deadline = time.monotonic() + timeout_seconds
-    while not condition() and time.monotonic() < deadline:
-        time.sleep(0.2)
-
-
 def add_load_arguments(parser):
     parser.add_argument("--seconds", type=int, default=60, help="the duration of the load")
     parser.add_argument("--sources", type=int, default=24, help="the number of traced mailboxes")
     parser.add_argument("--hot-batch", type=int, default=500, help="messages per 50 ms from each of two hot senders")
+    parser.add_argument("--client", default=POSTRIDER, help="the bin/postrider of the build whose clients to use")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,140 @@
+"""Checks full disks, watermarks and the loss of two disks. The first two need the right to mount a tmpfs."""
+
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster_checks import list_leaderless_shards
+from cluster_test_case import ClusterTestCase
+from commands import POSTRIDER, run_command
+
+
+class FullDiskScenario(ClusterTestCase):
+    def setUp(self):
+        self.start_cluster(has_own_disks=True)
+        self.run_script(
+            """createMailbox('box', { groups: counter });
+               var reader = openSubscription('box', 'reader');
+               sendNumbered(['box'], 2000, '.'.repeat(10_000))"""
+        )
+
+    def fill_disks(self, is_exhausted):
+        for machine in self.cluster.machines:
+            self.cluster.fill_disk(machine, is_exhausted)
+        for node in self.cluster.get_status()["nodes"]:
+            self.assert_status_names(node["id"])
+        self.assert_refused(self.console.try_script("sendMessage('box', {})"), "DISK_FULL", is_retryable=True)
+
+    def assert_subscriber_drains(self):
+        script = """var indices = [];
+                    for (let messages; indices.length < 2000 && (messages = reader.poll(30_000)).length > 0; ) {
+                      indices.push(...messages.map(({ body }) => body.index));
+                      reader.acknowledge(messages.at(-1).offset);
+                    }
+                    indices.slice(0, 2000)"""
+        self.assertEqual(self.run_script(script), list(range(1, 2001)))
+
+    def assert_resumes_with_space(self):
+        for machine in self.cluster.machines:
+            self.cluster.free_disk(machine)
+        self.run_script("sendNumbered(['box'], 100)")
+        self.assert_counted("box", 2100)
+        self.assert_healthy()
+
+    def test_sends_stop_below_the_free_space_limit(self):
+        self.fill_disks(is_exhausted=False)
+        self.assert_subscriber_drains()
+        self.assert_resumes_with_space()
+
+    def test_a_subscriber_drains_from_the_reserve(self):
+        self.fill_disks(is_exhausted=True)
+        self.assert_subscriber_drains()
+        self.assert_resumes_with_space()
+
+    def test_nodes_that_reboot_without_space_resume(self):
+        self.fill_disks(is_exhausted=True)
+        self.cluster.stop_machines(self.cluster.machines, is_reboot=True)
+        for machine in self.cluster.machines:
+            self.cluster.fill_disk(machine, is_exhausted=True)
+        launcher = self.cluster.start_nodes()
+        self.addCleanup(launcher.wait)
+        self.run_script("sleep(15_000)")
+        self.assert_resumes_with_space()
+        self.assert_subscriber_drains()
+
+
+class WatermarkScenario(ClusterTestCase):
+    def test_a_node_in_another_mount_namespace_does_not_turn_a_restart_into_a_reboot(self):
+        self.start_cluster()
+        self.run_script("createMailbox('box', { groups: counter }); sendNumbered(['box'], 10)")
+        self.assert_healthy()
+        # As in a second container with the host's /dev/shm, the first cluster's directories are not visible.
+        script = 'mount -t tmpfs tmpfs "$1"; "$0" cluster start --data-dir "$1/b"; "$0" cluster stop --data-dir "$1/b"'
+        subprocess.run(["unshare", "-rm", "sh", "-ec", script, POSTRIDER, self.directory], check=True)
+        self.cluster.signal_machines(["machine-0"], signal.SIGSTOP)
+        self.cluster.stop_machines(["machine-1"])
+        launcher = self.cluster.start_nodes()
+        self.addCleanup(launcher.wait)
+        self.addCleanup(launcher.kill)
+        self.run_script("sendNumbered(['box'], 10)")
+        self.assert_counted("box", 20)
+
+
+class DataLossScenario(ClusterTestCase):
+    LOST_MACHINES = ["machine-0", "machine-3"]
+
+    def setUp(self):
+        self.start_cluster(machine_count=5)
+        self.run_script("var names = listNames('box', 100); createMailboxes(names, { groups: counter })")
+        self.run_script("sendNumbered(names, 100)")
+        self.assert_healthy()
+
+    def recover_cluster(self):
+        self.assert_converges(lambda: bool(list_leaderless_shards(self.cluster.get_status())), True)
+        process = run_command(self.cluster.operator_file, "recover", "--trust-disks")
+        self.assertEqual(process.returncode, 1, "--trust-disks must not revive a shard from one replica")
+        process = run_command(self.cluster.operator_file, "recover", "--accept-data-loss")
+        self.assertEqual(process.returncode, 0, process.stderr)
+        self.assertEqual(list_leaderless_shards(self.cluster.get_status()), [])
+
+    def assert_serves_again(self, message_count):
+        self.assert_counted("box/*", message_count)
+        self.run_script("moveMailbox(names, { machine: 'machine-1' }); sendNumbered(names, 10)")
+        self.assert_healthy()
+        self.assertEqual(self.cluster.start_nodes().wait(), 0)
+        self.assert_healthy()
+        self.run_script("moveMailbox(names, { machine: 'machine-0' }); sendNumbered(names, 10)")
+        self.cluster.erase_disks(["machine-0"])
+        self.assert_counted("box/*", message_count + 20)
+        self.assert_converges(lambda: self.cluster.get_status().get("mailboxCount"), 100)
+
+    def test_a_current_replica_loses_nothing(self):
+        self.cluster.erase_disks(self.LOST_MACHINES)
+        self.recover_cluster()
+        self.assert_serves_again(100)
+
+    def test_a_loss_under_load_leaves_a_prefix_of_each_channel(self):
+        descriptions = self.run_script("listMailboxes()")
+        client = self.open_console(self.cluster.operator_file)
+        script = """var names = listMailboxes().map(({ name }) => name);
+                    var sender = openSender('numbered', { timeoutMs: 8000 });
+                    for (var savedCount = 100; ; savedCount++) {
+                      for (const name of names) sender.send(name, { index: savedCount + 1 });
+                      sender.flush();
+                    }"""
+        with ThreadPoolExecutor() as executor:
+            executor.submit(client.try_script, script)
+            self.run_script("while (getBriefcase('box/0', counter).count < 300) sleep(100)")
+            self.cluster.erase_disks(self.LOST_MACHINES)
+        saved_count = client.run_script("savedCount")
+        client.close()
+        self.recover_cluster()
+        self.run_script("var sender = openSender('numbered')")
+        for mailbox in descriptions:
+            lost_count = sum(replica["machine"] in self.LOST_MACHINES for replica in mailbox["replicas"])
+            sequence = self.run_script(f"sender.getLastSequence('{mailbox['name']}')")
+            self.assertIn(sequence, range(saved_count if lost_count < 2 else 100, saved_count + 2), mailbox)
+            for index in range(sequence + 1, saved_count + 2):
+                self.run_script(f"sender.send('{mailbox['name']}', {{ index: {index} }})")
+        self.run_script("sender.close()")
+        self.assert_serves_again(saved_count + 1)

@@ -1,0 +1,127 @@
+"""Checks the limits that follow from the heap: each stops growth, halts no node and loses no message."""
+
+from cluster_test_case import ClusterTestCase
+
+HEAP_MIB = 256
+HEAP_BYTES = HEAP_MIB << 20
+
+
+class HeapScenario(ClusterTestCase):
+    def setUp(self):
+        self.start_cluster(arguments=["--limit=handlerTimeoutMs=20000"], heap_mib=HEAP_MIB)
+        self.pids = self.cluster.list_pids(self.cluster.machines)
+        self.run_script(
+            """var target = { machine: 'machine-0' };
+               var growing = defineGroup('growing', { onMessage({ body }, { briefcase, params }) {
+                 briefcase[`key-${body.index}`] = String(Math.random()).padEnd(params.length, '.');
+               } });
+               createMailbox('unrelated', { ...target, groups: counter });
+               sendNumbered(['unrelated'], 1)"""
+        )
+
+    def assert_other_mailboxes_serve(self):
+        self.run_script("sendNumbered(['unrelated'], 99)")
+        self.assert_counted("unrelated", 100)
+        self.assertEqual(self.cluster.list_pids(self.cluster.machines), self.pids, "a node has halted")
+
+    def reboot_cluster(self):
+        """State at a limit must fit in the heap of a node that replays it."""
+        self.cluster.stop_machines(self.cluster.machines, is_reboot=True)
+        self.assertEqual(self.cluster.start_nodes().wait(), 0)
+
+    def assert_suspended(self, mailbox):
+        suspended = self.run_script(f"waitUntilHandled('{mailbox}', {{ onSuspended: 'report' }})")
+        self.assertEqual(["heap" in group["error"]["message"] for group in suspended], [True], suspended)
+
+    def test_a_briefcase_stops_at_a_fifth_of_the_heap(self):
+        self.run_script(
+            """createMailbox('box', { ...target, groups: [growing, counter], params: { length: 1 << 20 } });
+               sendNumbered(['box'], 80)"""
+        )
+        self.assert_suspended("box")
+        size = self.run_script("describeMailbox('box').groups.find(({ name }) => name === 'growing').briefcaseBytes")
+        self.assertTrue(0.9 * HEAP_BYTES / 5 < size <= HEAP_BYTES / 5, size)
+        self.assert_other_mailboxes_serve()
+        self.reboot_cluster()
+        self.run_script("moveMailbox('box', { machine: 'machine-1' })")
+        self.run_script("replaceGroup('box', growing, { params: { length: 0 } })")
+        self.assert_counted("box", 80)
+        keys = self.run_script("Object.keys(getBriefcase('box', growing))")
+        self.assertEqual(keys, [f"key-{index}" for index in range(1, 81)])
+        self.assert_healthy()
+
+    def test_timers_stop_at_a_fifth_of_the_heap(self):
+        self.run_script(
+            """createMailbox('box', { ...target, groups: defineGroup('timers', { onMessage({ body }, ctx) {
+                 for (let index = 0; index < 5000; index++) ctx.setTimer(`${body.index}-${index}`, 3_600_000);
+                 ctx.briefcase.timerCount = 5000 * body.index;
+               } }) });
+               sendNumbered(['box'], 60)"""
+        )
+        self.assert_suspended("box")
+        timer_count = self.run_script("getBriefcase('box', 'timers').timerCount")
+        self.assertTrue(0.9 * HEAP_BYTES / 5 < 256 * timer_count <= HEAP_BYTES / 5, timer_count)
+        self.assert_other_mailboxes_serve()
+        self.reboot_cluster()
+        self.run_script("deleteMailbox('box', { force: true })")
+        self.assert_healthy()
+
+    def test_a_backlog_of_small_messages_stops_at_a_fifth_of_the_heap(self):
+        script = """createMailbox('box', target);
+                    var sender = openSender('numbered', { timeoutMs: 10_000 });
+                    var sentCount = 0;
+                    while (sentCount < 6_000_000) {
+                      for (let index = 0; index < 20_000; index++) sender.send('box', { index: ++sentCount });
+                      sender.flush();
+                    }"""
+        self.assertTrue(self.console.try_script(script).get("error", {}).get("retryable"), "the sender did not stop")
+        self.assert_refused(self.console.try_script("sendMessage('box', {})"), "BACKLOG_FULL", is_retryable=True)
+        backlog = self.run_script("describeMailbox('box').backlog")
+        self.assertTrue(0.7 * HEAP_BYTES / 5 < 16 * backlog <= HEAP_BYTES / 5, backlog)
+        self.assert_status_names("box")
+        self.run_script("var other = openSender('other'); other.send('unrelated', { index: 2 }); other.close()")
+        self.assert_counted("unrelated", 2)
+        self.assertEqual(self.cluster.list_pids(self.cluster.machines), self.pids, "a node has halted")
+        self.reboot_cluster()
+        self.run_script("attachGroup('box', counter); sender.flush({ timeoutMs: 60_000 })")
+        self.assert_counted("box", self.run_script("sentCount"))
+        self.assert_healthy()
+
+    def test_outboxes_pause_at_a_32nd_of_the_heap(self):
+        self.run_script(
+            """createMailbox('box', { ...target, groups: defineGroup('forwarder', { onMessage({ body }, ctx) {
+                 ctx.briefcase.count = body.index;
+                 ctx.send('absent', body);
+               } }) });
+               sendNumbered(['box'], 300, '.'.repeat(100_000))"""
+        )
+        self.assert_status_names("box")
+        self.assert_other_mailboxes_serve()
+        handled_count = self.run_script("sleep(3000); getBriefcase('box', 'forwarder').count")
+        self.assertTrue(0.5 * HEAP_BYTES / 32 < 100_000 * handled_count < 1.5 * HEAP_BYTES / 32, handled_count)
+        self.run_script("var deletedCount = 0")
+        self.assert_converges(lambda: self.run_script("deletedCount += deleteDeadLetters('box')"), 300)
+        self.assert_healthy()
+
+    def test_a_mailbox_has_at_most_10000_subscriptions(self):
+        self.run_script("createMailbox('box', target)")
+        self.run_script("for (const name of listNames('reader', 10_000)) openSubscription('box', name).close()")
+        self.assert_refused(self.console.try_script("openSubscription('box', 'other')"), "LIMIT_EXCEEDED")
+        self.run_script("openSubscription('box', 'reader/0').delete(); openSubscription('box', 'other').close()")
+        self.assert_other_mailboxes_serve()
+
+    def test_a_shortage_refuses_new_state_and_skips_no_message(self):
+        self.run_script(
+            """var names = listNames('box', 40);
+               const options = { groups: growing, params: { length: 100_000 }, onError: 'deadLetter' };
+               createMailboxes(names, { ...target, ...options });
+               sendNumbered(names, 100)"""
+        )
+        self.assert_status_names("refuses new state")
+        self.assert_refused(self.console.try_script("createMailbox('other', target)"), "LIMIT_EXCEEDED")
+        self.assert_other_mailboxes_serve()
+        self.assertEqual(self.run_script("listDeadLetters(names).length"), 0)
+        self.run_script("deleteMailbox(names.slice(2), { force: true }); waitUntilHandled('box/*')")
+        keys = self.run_script("Object.values(getBriefcases('box/*', growing)).map(Object.keys)")
+        self.assertEqual(keys, [[f"key-{index}" for index in range(1, 101)]] * 2)
+        self.assert_healthy()
