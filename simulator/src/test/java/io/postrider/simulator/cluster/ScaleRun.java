@@ -2,6 +2,7 @@ package io.postrider.simulator.cluster;
 
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedNode;
@@ -19,7 +20,8 @@ import java.util.function.ToLongFunction;
  * with two nodes each. An ordinary node is no seed and has never hosted the catalog or the directory.
  */
 final class ScaleRun {
-    private static final int IDLE_SECONDS = 10;
+    /** Idle traffic repeats every 16 ticks. Over whole periods, its count does not depend on when the measurement starts. */
+    private static final int IDLE_MS = 2 * 16 * ReplicationSettings.DEFAULT.heartbeatMs();
 
     private final ClusterFixture fixture = new ClusterFixture(1, 2, 1);
     private final Map<Long, Traffic> trafficByNode = new HashMap<>();
@@ -91,7 +93,7 @@ final class ScaleRun {
                 summarizeTraffic(nodes, traffic -> traffic.byteCount).getMax();
         fixture.runFor(10_000);
         trafficByNode.clear();
-        fixture.runFor(IDLE_SECONDS * 1000);
+        fixture.runFor(IDLE_MS);
         ordinaryNodes.removeIf(ScaleRun::hostsSystemShard);
         return new Result(
                 servingMs,
@@ -102,7 +104,7 @@ final class ScaleRun {
                         .summaryStatistics(),
                 peers,
                 summarizeTraffic(ordinaryNodes, traffic -> traffic.peerIds.size()),
-                summarizeTraffic(ordinaryNodes, traffic -> traffic.frameCount / IDLE_SECONDS),
+                summarizeTraffic(ordinaryNodes, traffic -> traffic.frameCount * 1000 / IDLE_MS),
                 busiestFrames,
                 busiestBytes);
     }
