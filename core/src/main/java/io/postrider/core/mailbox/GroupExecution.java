@@ -25,6 +25,8 @@ public abstract class GroupExecution {
     public long proposedOffset;
     /** The version once all proposed commits have applied. */
     public long proposedVersion;
+    /** An estimate of the timer count once all proposed commits have applied. */
+    public int proposedTimerCount;
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */

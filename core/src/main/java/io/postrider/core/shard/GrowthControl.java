@@ -69,11 +69,13 @@ final class GrowthControl {
         if (!(result instanceof TaskResult.Committed committed) || !hasTimerEffect(committed.effects())) {
             return result;
         }
-        int previousCount = group.getTimers().size();
+        int previousCount = Math.max(
+                group.getTimers().size(), group.proposedVersion == group.version ? 0 : group.proposedTimerCount);
         int count = previousCount + countAddedTimers(group, committed.effects());
         String reason = count > Math.max(previousCount, MAX_TIMER_COUNT)
                 ? "the limit is " + MAX_TIMER_COUNT
                 : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
+        group.proposedTimerCount = reason == null ? count : previousCount;
         return reason == null
                 ? result
                 : new TaskResult.Failed(

@@ -147,8 +147,13 @@ final class HandlerScheduler {
             if (group.runningLaneIndex == lane.index) {
                 group.runningLaneIndex = Group.NONE;
                 WorkBatch.Task task = batch.getTask(taskIndex);
-                completeTask(
-                        lane, group, task, result == null ? null : leadership.growth.checkTimers(group, task, result));
+                TaskResult checked = result == null ? null : leadership.growth.checkTimers(group, task, result);
+                if (checked != result && group.proposedVersion != group.version) {
+                    // The refusal rests on an estimate. The task runs again when the proposed commits have applied.
+                    rollBack(group);
+                } else {
+                    completeTask(lane, group, task, checked);
+                }
             }
         }
         dispatch.request();

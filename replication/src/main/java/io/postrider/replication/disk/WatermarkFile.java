@@ -3,15 +3,20 @@ package io.postrider.replication.disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +27,9 @@ final class WatermarkFile implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkFile.class);
     private static final String LINK_SUFFIX = ".directory";
 
-    private final Path path;
+    /** Covers the restart of a node whose directory this process cannot see. */
+    private static final Duration MIN_ORPHAN_AGE = Duration.ofDays(1);
+
     private final FileChannel channel;
 
     private WatermarkFile(Path directory) throws IOException {
@@ -43,8 +50,9 @@ final class WatermarkFile implements Closeable {
         if (!Files.isSymbolicLink(parent.resolve(name + LINK_SUFFIX))) {
             Files.createSymbolicLink(parent.resolve(name + LINK_SUFFIX), directory);
         }
-        path = parent.resolve(name);
-        channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel = FileChannel.open(
+                parent.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        tryLock(channel, true);
         if (channel.size() == 0) {
             // Allocates the page now, so that a full tmpfs cannot fail a log write later.
             write(new byte[1]);
@@ -62,8 +70,9 @@ final class WatermarkFile implements Closeable {
         }
     }
 
+    /** Uses the open channel, because closing any other descriptor of the file would release the lock. */
     byte[] read() throws IOException {
-        return Files.readAllBytes(path);
+        return Channels.newInputStream(channel.position(0)).readAllBytes();
     }
 
     void write(byte[] watermark) throws IOException {
@@ -78,16 +87,35 @@ final class WatermarkFile implements Closeable {
         channel.close();
     }
 
-    /** Deletes the watermarks of deleted directories, whose links dangle. */
-    private static void deleteOrphans(Path parent) throws IOException {
+    /** Deletes the watermarks of deleted directories. A link also dangles if its directory is in another container. */
+    static void deleteOrphans(Path parent) throws IOException {
         try (DirectoryStream<Path> links = Files.newDirectoryStream(parent, "*" + LINK_SUFFIX)) {
             for (Path link : links) {
-                if (Files.notExists(link)) {
-                    Files.deleteIfExists(
-                            parent.resolve(link.getFileName().toString().replace(LINK_SUFFIX, "")));
+                Path watermark = parent.resolve(link.getFileName().toString().replace(LINK_SUFFIX, ""));
+                if (Files.notExists(link) && isUnused(watermark)) {
+                    Files.deleteIfExists(watermark);
                     Files.deleteIfExists(link);
                 }
             }
+        }
+    }
+
+    private static boolean isUnused(Path watermark) throws IOException {
+        try (FileChannel channel = FileChannel.open(watermark, StandardOpenOption.WRITE)) {
+            return Files.getLastModifiedTime(watermark)
+                            .toInstant()
+                            .isBefore(Instant.now().minus(MIN_ORPHAN_AGE))
+                    && tryLock(channel, false);
+        } catch (NoSuchFileException _) {
+            return true;
+        }
+    }
+
+    private static boolean tryLock(FileChannel channel, boolean isShared) throws IOException {
+        try {
+            return channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
         }
     }
 }

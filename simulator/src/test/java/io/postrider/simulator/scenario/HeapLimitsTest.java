@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -164,6 +165,26 @@ class HeapLimitsTest {
         }
         assertThat(rig.state.groups[0].getTimers()).hasSize(60);
         assertThat(listReasons()).singleElement().asString().contains("suspended", "120 timers", "a fifth of its heap");
+    }
+
+    @Test
+    void timersOfUnappliedCommitsCountTowardTheLimit() {
+        SendStream stream = scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        // Each run commits alone, and much faster than the log.
+        cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 20));
+        setMessageHandler(run -> {
+            for (int index = 0; index < 30; index++) {
+                run.emitEffect(
+                        new Effect.SetTimer(run.getInvocation().message().offset() + "/" + index, 3_600_000, false));
+            }
+        });
+
+        scenario.sendMessages(stream, 20);
+        scenario.scheduler.runFor(500);
+
+        assertThat(rig.state.groups[0].getTimers()).hasSize(90);
+        assertThat(listReasons()).singleElement().asString().contains("suspended", "120 timers");
     }
 
     @Test
