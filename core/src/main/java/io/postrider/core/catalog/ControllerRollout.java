@@ -64,7 +64,7 @@ final class ControllerRollout {
         }
     }
 
-    /** A shard without an active voter does not count. Draining is the operator's way to give up a lost shard. */
+    /** A shard without an active voter does not count. Draining is the operator's way to exclude a lost shard. */
     private boolean hasStaleMajority(ShardRecord shard) {
         List<Long> voterIds = shard.members().voterIds();
         return shard.shardId() != ShardIds.CATALOG

@@ -171,8 +171,14 @@ class HeapLimitsTest {
     void timersOfUnappliedCommitsCountTowardTheLimit() {
         SendStream stream = scenario.openStream("rig");
         scenario.waitUntilHandled("rig");
-        // Each run commits alone, and much faster than the log.
-        cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 20));
+        // Handlers are much faster than the log, so several commits are in flight.
+        cluster.getHandlers().setFaults(new EngineFaults(0, 0, 0, 20));
+        cluster.getNetwork().addFilter((_, _, type, _, delivery) -> {
+            if (type == FrameType.REPLICATION) {
+                scenario.scheduler.scheduleMs(25, delivery);
+            }
+            return type != FrameType.REPLICATION;
+        });
         setMessageHandler(run -> {
             for (int index = 0; index < 30; index++) {
                 run.emitEffect(
@@ -180,8 +186,8 @@ class HeapLimitsTest {
             }
         });
 
-        scenario.sendMessages(stream, 20);
-        scenario.scheduler.runFor(500);
+        scenario.startTraffic(stream, 10_000);
+        scenario.scheduler.runFor(1000);
 
         assertThat(rig.state.groups[0].getTimers()).hasSize(90);
         assertThat(listReasons()).singleElement().asString().contains("suspended", "120 timers");
