@@ -34,6 +34,9 @@ public final class WorkBatch {
     /** Lengthens the time after which the worker cuts a task short. */
     public int minTimeSliceMs;
 
+    /** The time for which the worker ran this batch. */
+    public long runTimeMs;
+
     /** Puts a group's committed state in {@code slot}. The briefcase is null before the {@code ATTACH} task. */
     public record Load(
             int slot,

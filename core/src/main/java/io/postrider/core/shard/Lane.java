@@ -25,6 +25,7 @@ final class Lane {
     private static final int MIN_TASKS_PER_PRIORITY = 16;
     private static final int MAX_TASKS_PER_PRIORITY = 8 << 10;
     private static final long FAST_BATCH_MS = 10;
+    private static final int MAX_TIME_SLICE_MS = 100;
 
     /** The order of tasks in a batch. Each priority has its own budget, so none starves another. */
     enum Priority {
@@ -53,6 +54,9 @@ final class Lane {
     private int taskLimit = MAX_TASKS_PER_PRIORITY;
     private boolean running;
     private boolean fastBatch;
+    // The time that the last two batches spent on their way to the worker and back.
+    private long handOffMs;
+    private long previousHandOffMs;
     // A round ends when the groups that were queued at its start have been taken.
     private int roundRemainingCount;
     private long roundStartMessageCount;
@@ -117,8 +121,7 @@ final class Lane {
         if (batch.getTaskCount() == 0 && pendingUnloads.isEmpty()) {
             return;
         }
-        // A group gets one slice per batch, and a saturated core takes several intervals to submit the next batch.
-        batch.minTimeSliceMs = leadership.context.loop().getBatchIntervalMs();
+        batch.minTimeSliceMs = chooseMinTimeSliceMs();
         batch.unloads.addAll(pendingUnloads);
         pendingUnloads.clear();
         running = true;
@@ -138,6 +141,15 @@ final class Lane {
             worker.close();
         }
         worker = null;
+    }
+
+    /**
+     * A group gets one slice per batch. If saturated cores delay each batch for longer than its slices, the worker is mostly
+     * idle while the backlog grows. One delayed batch may be a pause of the process. See journal/handler-time-slice.md.
+     */
+    private int chooseMinTimeSliceMs() {
+        long delayMs = Math.min(Math.min(handOffMs, previousHandOffMs), MAX_TIME_SLICE_MS);
+        return (int) Math.max(leadership.context.loop().getBatchIntervalMs(), delayMs);
     }
 
     /** Returns the number of groups removed from {@code queue}. */
@@ -182,7 +194,10 @@ final class Lane {
         for (TaskResult result : batch.results) {
             startedCount -= result instanceof TaskResult.Deferred ? 1 : 0;
         }
-        fastBatch = leadership.getMonotonicMs() - startMs < FAST_BATCH_MS + startedCount;
+        long elapsedMs = leadership.getMonotonicMs() - startMs;
+        fastBatch = elapsedMs < FAST_BATCH_MS + startedCount;
+        previousHandOffMs = handOffMs;
+        handOffMs = elapsedMs - batch.runTimeMs;
         // Sizing batches to the worker's time slice keeps the deferred queue short.
         taskLimit = Math.clamp(
                 startedCount < batch.getTaskCount() ? Math.max(startedCount / 3, taskLimit / 4) : 2L * taskLimit,

@@ -39,6 +39,7 @@ final class BatchJob implements Job {
 
     @Override
     public void run(Workspace workspace) {
+        long startNs = System.nanoTime();
         workspace.getContext().setLocation(location);
         for (int index = 0; index < batch.unloads.size(); index++) {
             workspace.unloadGroup(batch.unloads.getInt(index));
@@ -55,6 +56,7 @@ final class BatchJob implements Job {
                     batch.getTask(taskIndex),
                     taskIndex > 0 && watchdog.getTickCount() - startTick >= Math.max(BATCH_TICKS, 3 * getTaskTicks()));
         }
+        batch.runTimeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     }
 
     /** The thread's slots are lost. The results of earlier tasks stay valid, and later ones are preempted. */

@@ -26,6 +26,7 @@ public final class HandlerRuntime {
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
     boolean vetoed;
+    int longestTimeSliceMs;
 
     private final Map<ByteBuffer, Run> producers = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
@@ -63,6 +64,10 @@ public final class HandlerRuntime {
     /** Returns whether any controller has refused a request. */
     public boolean hasVetoed() {
         return vetoed;
+    }
+
+    public int getLongestTimeSliceMs() {
+        return longestTimeSliceMs;
     }
 
     public List<Run> getRuns() {

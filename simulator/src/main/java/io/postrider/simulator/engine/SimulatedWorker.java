@@ -48,6 +48,8 @@ final class SimulatedWorker implements HandlerWorker {
                 return;
             }
             runBatch(batch);
+            batch.runTimeMs = batchDurationMs;
+            runtime.longestTimeSliceMs = Math.max(runtime.longestTimeSliceMs, batch.minTimeSliceMs);
             engine.scheduleAfterDelay(batchDurationMs, () -> {
                 running = false;
                 if (!closed || scheduler.drawChance(0.5)) {
