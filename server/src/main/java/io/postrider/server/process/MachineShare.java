@@ -37,14 +37,25 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
      * This code runs once per frame, also for the heartbeats of an idle node. Inlining it into each of its callers would cost
      * the compiler more time than it saves. See journal/idle-cpu.md.
      */
-    private static final List<String> PACKAGES_WITHOUT_INLINING = List.of(
-            "io.netty.channel",
-            "io.netty.util.concurrent",
-            "io.postrider.transport",
-            "io.postrider.replication.host",
-            "io.postrider.replication.raft",
-            "io.postrider.replication.wire",
-            "io.postrider.server.node");
+    private static final List<String> METHODS_WITHOUT_INLINING = List.of(
+            "io.netty.channel.*::fire*",
+            "io.netty.channel.*::write*",
+            "io.netty.channel.*::flush*",
+            "io.netty.channel.*::do*",
+            "io.netty.channel.*::epoll*",
+            "io.netty.channel.*::remove*",
+            "io.netty.channel.*::processReady",
+            "io.netty.buffer.*::allocate*",
+            "io.netty.buffer.*::deallocate",
+            "io.netty.*::run*",
+            "io.netty.*::schedule*",
+            "io.netty.*::execute*",
+            "io.postrider.transport.*::run*",
+            "io.postrider.transport.*::send*",
+            "io.postrider.transport.*::flush*",
+            "io.postrider.replication.*::on*",
+            "io.postrider.replication.*::send*",
+            "io.postrider.replication.wire.*::*code*");
 
     private static final int MIN_SHORT_PAUSE_CORE_COUNT = 8;
 
@@ -156,7 +167,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
             options.addAll(isDeployed && coreCount >= 1.0 / 3 ? DEPLOYED_SHARED_CORE_OPTIONS : SHARED_CORE_OPTIONS);
         } else {
             options.add("-XX:CompileCommand=quiet");
-            PACKAGES_WITHOUT_INLINING.forEach(name -> options.add("-XX:CompileCommand=dontinline," + name + ".*::*"));
+            METHODS_WITHOUT_INLINING.forEach(pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));
         }
         options.addAll(overrides);
         return options;
