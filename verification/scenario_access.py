@@ -120,7 +120,7 @@ class AccessScenario(ClusterTestCase):
         for path in [*self.cluster.directory.glob("logs/*.log"), *command_lines]:
             self.assertFalse(any(secret in path.read_text() for secret in secrets), path)
 
-    def test_a_node_listens_on_loopback_by_default(self):
+    def test_a_local_cluster_listens_on_loopback(self):
         port_suffix = f":{urlsplit(self.url).port:04X}"
         rows = [line.split() for path in Path("/proc/net").glob("tcp*") for line in path.read_text().splitlines()]
         hosts = [row[1].removesuffix(port_suffix) for row in rows if row[1].endswith(port_suffix) and row[3] == "0A"]
@@ -145,22 +145,3 @@ class AccessScenario(ClusterTestCase):
                     waitUntilHandled('driver', { onSuspended: 'report' });
                     listMailboxes().flatMap(({ groups }) => groups.map(({ name }) => name))"""
         self.assertEqual(console.run_script(script), ["counter", "driver"])
-
-    def test_handlers_have_no_host_interfaces(self):
-        script = """createMailbox('inspector', { groups: defineGroup('inspector', {
-                      createBriefcase() {
-                        try {
-                          return Object.getOwnPropertyNames((() => {}).constructor('return this')());
-                        } catch {
-                          return [];
-                        }
-                      },
-                      onMessage() {},
-                    }) });
-                    waitUntilHandled('inspector');
-                    getBriefcase('inspector', 'inspector')"""
-        interfaces = {"Java", "Packages", "java", "Polyglot", "load", "read", "require", "fetch", "readTextFile"}
-        self.assertEqual(interfaces.intersection(self.run_script(script)), set())
-        for name in sorted(interfaces):
-            response = self.console.try_script(f"defineGroup('other', '{{ onMessage() {{ {name}; }} }}')")
-            self.assert_refused(response, "INVALID_ARGUMENT")

@@ -77,7 +77,8 @@ class HeapScenario(ClusterTestCase):
         self.assertTrue(self.console.try_script(script).get("error", {}).get("retryable"), "the sender did not stop")
         self.assert_refused(self.console.try_script("sendMessage('box', {})"), "BACKLOG_FULL", is_retryable=True)
         backlog = self.run_script("describeMailbox('box').backlog")
-        self.assertTrue(0.7 * HEAP_BYTES / 5 < 16 * backlog <= HEAP_BYTES / 5, backlog)
+        # The share of one mailbox has halved at 25/32 of the limit.
+        self.assertTrue(0.75 * HEAP_BYTES / 5 < 16 * backlog < 0.8 * HEAP_BYTES / 5, backlog)
         self.assert_status_names("box")
         self.run_script("var other = openSender('other'); other.send('unrelated', { index: 2 }); other.close()")
         self.assert_counted("unrelated", 2)
