@@ -65,9 +65,9 @@ class Console:
 class ClusterTestCase(unittest.TestCase):
     maxDiff = None
 
-    def start_cluster(self, machine_count=3, arguments=(), heap_mib=512, has_own_disks=False):
+    def start_cluster(self, machine_count=3, arguments=(), java_options="-Xmx512m", has_own_disks=False):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.enterContext(mock.patch.dict(os.environ, POSTRIDER_NODE_JAVA_OPTIONS=f"-Xmx{heap_mib}m"))
+        self.enterContext(mock.patch.dict(os.environ, POSTRIDER_NODE_JAVA_OPTIONS=java_options))
         cluster = LocalCluster(self.directory / "cluster", machine_count, arguments, has_own_disks)
         self.cluster = self.enterContext(cluster)
         self.addCleanup(self.print_node_errors)

@@ -2,13 +2,12 @@
 
 from cluster_test_case import ClusterTestCase
 
-HEAP_MIB = 256
-HEAP_BYTES = HEAP_MIB << 20
+HEAP_BYTES = 256 << 20
 
 
 class HeapScenario(ClusterTestCase):
     def setUp(self):
-        self.start_cluster(arguments=["--limit=handlerTimeoutMs=20000"], heap_mib=HEAP_MIB)
+        self.start_cluster(arguments=["--limit=handlerTimeoutMs=20000"], java_options=f"-Xmx{HEAP_BYTES}")
         self.pids = self.cluster.list_pids(self.cluster.machines)
         self.run_script(
             """var target = { machine: 'machine-0' };
