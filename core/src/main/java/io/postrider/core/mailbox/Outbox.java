@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * all later ones, so a handler can create a mailbox, send to it and delete it.
  */
 public final class Outbox {
+    public static final long FIRST_ROUTE_ID = 1;
     static final int PREFETCH_DEPTH = 6;
 
     final NavigableMap<String, Route> routes = new TreeMap<>();

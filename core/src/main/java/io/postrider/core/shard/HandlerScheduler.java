@@ -28,6 +28,7 @@ final class HandlerScheduler {
     private static final int AGE_CHECK_INTERVAL_MS = 10;
 
     private final Leadership leadership;
+    private final OutboxDriver outboxes;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
 
@@ -41,7 +42,8 @@ final class HandlerScheduler {
     /** Groups whose uncommitted runs reach the age limit at about the same time. */
     private record AgeCohort(long deadlineMs, List<Group> groups) {}
 
-    HandlerScheduler(Leadership leadership) {
+    HandlerScheduler(Leadership leadership, OutboxDriver outboxes) {
+        this.outboxes = outboxes;
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
@@ -209,6 +211,9 @@ final class HandlerScheduler {
                 null);
         leadership.counters.handlerRuns += result.completedCount();
         leadership.counters.commits++;
+        if (!result.effects().isEmpty()) {
+            outboxes.onCommitProposed(group.mailbox, result.effects().getFirst());
+        }
     }
 
     /** Counts an attempt only against a run that started from committed state. Otherwise first isolates that run. */

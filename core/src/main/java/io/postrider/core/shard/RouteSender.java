@@ -7,7 +7,6 @@ import io.postrider.core.mailbox.Route;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
@@ -15,6 +14,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the channel of a route, or sends its entries on the committed channel. Any change of channel replaces it. */
@@ -42,7 +42,13 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     private int openRetryCount;
     private boolean stopped;
 
-    RouteSender(Leadership leadership, OutboxDriver driver, Mailbox mailbox, Route route, boolean inherited) {
+    RouteSender(
+            Leadership leadership,
+            OutboxDriver driver,
+            Mailbox mailbox,
+            Route route,
+            boolean inherited,
+            @Nullable ChannelOpening earlyOpening) {
         this.leadership = leadership;
         this.driver = driver;
         this.mailbox = mailbox;
@@ -50,6 +56,10 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         unsent = new ArrayDeque<>(route.entries);
         sentSequence = route.deliveredSequence;
         acknowledgedSequence = sentSequence;
+        if (earlyOpening != null) {
+            // A failure from before the commit is no reason for a dead letter.
+            awaitChannel(earlyOpening, _ -> openChannel());
+        }
         sendReleasedEntries();
         inheritedSequence = inherited ? sentSequence : 0;
     }
@@ -164,32 +174,28 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     }
 
     private void openChannel() {
-        // The key must differ from those of earlier mailboxes with this name.
-        long channelKey = mailbox.id * 0x9e3779b97f4a7c15L + route.id;
-        SenderIdentity identity = new SenderIdentity(
-                SenderIdentity.Kind.OUTBOX,
-                mailbox.name,
-                channelKey,
-                leadership.context.node().site());
         long releasedCount =
                 unsent.stream().filter(mailbox.getOrCreateOutbox()::isReleased).count();
-        opening = leadership.callMailbox(
-                route.destination, 0, RequestId.NONE, new Operation.OpenChannel(identity), (destinationId, result) -> {
-                    if (result instanceof OperationResult.ChannelState opened) {
-                        leadership.propose(new Command.BindRoute(
-                                mailbox.id,
-                                mailbox.epoch,
-                                route.destination,
-                                route.id,
-                                destinationId,
-                                opened.channelId()));
-                    } else if (((Failure) result).code() == ErrorCode.UNAVAILABLE) {
-                        opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
-                                leadership.context.loop(), openRetryCount++, () -> complete.accept(this::openChannel)));
-                    } else {
-                        proposeFailure(releasedCount, (Failure) result);
-                    }
-                });
+        awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
+            if (failure.code() == ErrorCode.UNAVAILABLE) {
+                opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
+                        leadership.context.loop(), openRetryCount++, () -> complete.accept(this::openChannel)));
+            } else {
+                proposeFailure(releasedCount, failure);
+            }
+        });
+    }
+
+    private void awaitChannel(ChannelOpening call, Consumer<Failure> onFailure) {
+        opening = call;
+        call.awaitResult((destinationId, result) -> {
+            if (result instanceof OperationResult.ChannelState opened) {
+                leadership.propose(new Command.BindRoute(
+                        mailbox.id, mailbox.epoch, route.destination, route.id, destinationId, opened.channelId()));
+            } else {
+                onFailure.accept((Failure) result);
+            }
+        });
     }
 
     private void proposeFailure(long sequence, Failure failure) {

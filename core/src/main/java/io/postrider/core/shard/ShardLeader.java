@@ -35,9 +35,9 @@ final class ShardLeader implements ShardListener {
     ShardLeader(Leadership leadership) {
         this.leadership = leadership;
         leadership.propose(new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits()));
-        scheduler = new HandlerScheduler(leadership);
-        timers = new TimerDriver(leadership);
         outboxes = new OutboxDriver(leadership);
+        scheduler = new HandlerScheduler(leadership, outboxes);
+        timers = new TimerDriver(leadership);
         cleanup = new CleanupDriver(leadership);
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, cleanup);
