@@ -46,6 +46,10 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     private int queuedShardId = NOT_QUEUED;
     private int attempt;
     private int retryCount;
+
+    /** Shrinks to what a full backlog accepts, because refused messages occupy the log too. */
+    private int windowBytes = WINDOW_BYTES;
+
     private int unansweredRunCount;
     private long acknowledgedSequence;
     /** The acknowledged sequence at the start of the current attempt. */
@@ -208,6 +212,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         if (isCurrentAttempt(run.attempt())) {
             confirmLocation();
             retryCount = 0;
+            windowBytes = Math.min(WINDOW_BYTES, windowBytes + run.byteCount());
             stallReason = null;
         }
         if (!closed && run.lastSequence() - run.messageCount() == acknowledgedSequence) {
@@ -246,6 +251,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
                 failChannel(createFailure(ErrorCode.MAILBOX_NOT_FOUND, "is being deleted"), inDoubt);
             }
             case BACKLOG_FULL -> {
+                windowBytes = Math.clamp(windowBytes * 3L / 4, 1, PROBE_WINDOW_BYTES);
                 long limit = context.topology.getSnapshot().getLimits().maxBacklogBytes();
                 String detail =
                         "has a full backlog; maxBacklogBytes is " + limit + ", and its node's heap may allow less";
@@ -370,8 +376,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         if (paused) {
             return 0;
         }
-        int windowBytes = retryCount == 0 ? WINDOW_BYTES : PROBE_WINDOW_BYTES;
-        return Math.min(buffer.getByteCount(), windowBytes) - buffer.getSentBytes();
+        int limitBytes = retryCount == 0 ? windowBytes : Math.min(windowBytes, PROBE_WINDOW_BYTES);
+        return Math.min(buffer.getByteCount(), limitBytes) - buffer.getSentBytes();
     }
 
     private void enqueueIfReady() {
