@@ -39,8 +39,8 @@ final class Formation {
     private static final int MAX_ACCEPTOR_COUNT = 5;
     private static final int MAX_CANDIDATE_COUNT = 1024;
     private static final int ANNOUNCEMENT_TIMEOUT_MS = 3000;
-    private static final int CANDIDATE_TIMEOUT_MS = 2000;
-    private static final int CALL_TIMEOUT_MS = 2000;
+    private static final int MIN_TIMEOUT_MS = 2000;
+    private static final int MAX_TIMEOUT_MS = 16_000;
 
     private final NodeConfig config;
     private final Router router;
@@ -54,6 +54,9 @@ final class Formation {
     private long highestBallot;
     private long ownBallot;
     private boolean isProposing;
+
+    /** For calls and candidates. It doubles after a ballot in which calls timed out, because a mass start slows the seeds. */
+    private int timeoutMs = MIN_TIMEOUT_MS;
 
     private record Candidate(NodeEntry entry, Stopwatch age) {}
 
@@ -113,8 +116,8 @@ final class Formation {
     }
 
     void tryPropose() {
-        candidates.values().removeIf(candidate -> candidate.age().getElapsedMs() > CANDIDATE_TIMEOUT_MS);
-        boolean hasRival = vote.promisedBallot() > ownBallot && promiseAge.getElapsedMs() < 2 * CALL_TIMEOUT_MS;
+        candidates.values().removeIf(candidate -> candidate.age().getElapsedMs() > timeoutMs);
+        boolean hasRival = vote.promisedBallot() > ownBallot && promiseAge.getElapsedMs() < 2L * timeoutMs;
         if (isProposing || hasRival || selectFounders().size() < Membership.REPLICA_COUNT) {
             return;
         }
@@ -155,8 +158,9 @@ final class Formation {
         List<FoundingVote> grants = new ArrayList<>();
         Map<NodeInfo, Cancellable> calls = new LinkedHashMap<>();
         Request request = new ClusterRequest.ProposeFounders(ownBallot, founders);
+        Stopwatch duration = new Stopwatch(router.getLoop());
         for (NodeInfo acceptor : acceptors) {
-            calls.put(acceptor, router.callNode(acceptor, ShardIds.CATALOG, request, CALL_TIMEOUT_MS, response -> {
+            calls.put(acceptor, router.callNode(acceptor, ShardIds.CATALOG, request, timeoutMs, response -> {
                 calls.remove(acceptor);
                 if (response instanceof ClusterResponse.Discovered discovered) {
                     calls.values().forEach(Cancellable::cancel);
@@ -171,6 +175,9 @@ final class Formation {
                 }
                 if (calls.isEmpty() || grants.size() == sufficientCount) {
                     calls.values().forEach(Cancellable::cancel);
+                    if (grants.size() < getQuorumSize() && duration.getElapsedMs() >= timeoutMs) {
+                        timeoutMs = Math.min(MAX_TIMEOUT_MS, 2 * timeoutMs);
+                    }
                     callback.accept(grants);
                 }
             }));

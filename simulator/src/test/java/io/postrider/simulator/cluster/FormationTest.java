@@ -41,6 +41,20 @@ class FormationTest {
     }
 
     @Test
+    void seedsFoundAClusterDespiteARoundTripOfFiveSeconds() {
+        ClusterFixture fixture = new ClusterFixture(1, 1, 1);
+        fixture.setSeeds(fixture.addSite("site-0", 3));
+        fixture.cluster.getNetwork().addFilter((_, _, _, _, delivery) -> {
+            fixture.cluster.getScheduler().scheduleMs(2500, delivery);
+            return false;
+        });
+        fixture.cluster.startMachines();
+        fixture.runFor(120_000);
+
+        assertThat(fixture.cluster.groupReplicasByShard()).containsKey(ShardIds.CATALOG);
+    }
+
+    @Test
     void clusterFormsOnlyWithThreeMachines() {
         ClusterFixture fixture = new ClusterFixture(1, 2, 1);
         fixture.setSeeds(fixture.addSite("site-0", 3));
