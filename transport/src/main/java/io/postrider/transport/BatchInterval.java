@@ -1,7 +1,5 @@
 package io.postrider.transport;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
@@ -16,6 +14,11 @@ final class BatchInterval {
     private static final int MAX_INTERVAL_MS = 80;
     private static final double HIGH_CPU_LOAD = 0.8;
     private static final double LOW_CPU_LOAD = 0.7;
+
+    // Without idle time a backlog grows, which delays messages more than a longer interval does.
+    private static final int MAX_SATURATED_INTERVAL_MS = 160;
+    private static final double SATURATED_CPU_LOAD = 0.94;
+    private static final double UNSATURATED_CPU_LOAD = 0.88;
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final DoubleSupplier cpuLoad;
@@ -35,8 +38,7 @@ final class BatchInterval {
             int constantMs = Objects.requireNonNullElse(fixedMs, 0);
             return () -> constantMs;
         }
-        OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        BatchInterval interval = new BatchInterval(system::getCpuLoad, System.nanoTime());
+        BatchInterval interval = new BatchInterval(ForegroundCpuLoad.createSupplier(), System.nanoTime());
         return () -> interval.getIntervalMs(System.nanoTime());
     }
 
@@ -45,10 +47,12 @@ final class BatchInterval {
         if (sampleCount > 0) {
             sampledAtNs = nowNs;
             double load = cpuLoad.getAsDouble();
-            if (load > HIGH_CPU_LOAD) {
-                intervalMs = Math.min(MAX_INTERVAL_MS, intervalMs * 3 / 2);
-            } else if (load < LOW_CPU_LOAD) {
+            if (load > SATURATED_CPU_LOAD) {
+                intervalMs = Math.min(MAX_SATURATED_INTERVAL_MS, intervalMs * 2);
+            } else if (load < (intervalMs > MAX_INTERVAL_MS ? UNSATURATED_CPU_LOAD : LOW_CPU_LOAD)) {
                 intervalMs = (int) Math.max(MIN_INTERVAL_MS, intervalMs * Math.pow(0.8, (double) sampleCount));
+            } else if (load > HIGH_CPU_LOAD && intervalMs < MAX_INTERVAL_MS) {
+                intervalMs = Math.min(MAX_INTERVAL_MS, intervalMs * 3 / 2);
             }
         }
         return intervalMs;

@@ -43,6 +43,9 @@ final class Leadership {
     /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
     private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;
 
+    /** A batch interval grows to this length only while the loop's one core is nearly saturated. */
+    private static final int BUSY_CORE_BATCH_INTERVAL_MS = 40;
+
     final ShardContext context;
     final ShardState state;
     final ReplicatedLog log;
@@ -120,13 +123,15 @@ final class Leadership {
 
     /** Adds a command to the next log entry. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        boolean isPaced = nearPeak
+        boolean isCpuScarce = nearPeak
+                || (pacedFlush.isRequested() && context.loop().getBatchIntervalMs() >= BUSY_CORE_BATCH_INTERVAL_MS);
+        boolean isPaced = isCpuScarce
                 ? !(command instanceof Command.MoveCommand)
                 : command instanceof Command.AppendRuns || command instanceof Command.Commit;
         boolean isFlushPending = pacedFlush.isRequested() || busyFlush.isRequested();
         if (!isPaced
                 || !isFlushPending
-                || bufferedBytes + payloadBytes >= (nearPeak ? MAX_ENTRY_BYTES : MAX_ENTRY_BYTES / 4)) {
+                || bufferedBytes + payloadBytes >= (isCpuScarce ? MAX_ENTRY_BYTES : MAX_ENTRY_BYTES / 4)) {
             flush.request();
         }
         addCommand(command, payloadBytes, callback);

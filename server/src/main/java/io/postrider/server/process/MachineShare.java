@@ -75,7 +75,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
 
     /**
      * For deployed nodes that have a third of a core or more, but less than one. C2 triples the speed of the JavaScript
-     * interpreter, and these limits make it cheap to run. Starting Graal would cost more. See journal/scale-machines.md.
+     * interpreter, and these limits make it cheap to run. See journal/scale-machines.md and journal/hot-mailbox.md.
      */
     private static final List<String> DEPLOYED_SHARED_CORE_OPTIONS = List.of(
             "-XX:Tier0InvokeNotifyFreqLog=4",
@@ -87,7 +87,15 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
             "-XX:MaxInlineLevel=6",
             "-XX:LoopOptsCount=5",
             "-XX:LoopUnrollLimit=0",
-            "-Dpostrider.compilationThreshold=50000000",
+            "-D" + CompilerPriority.NICENESS_PROPERTY + "=14",
+            // Ordinary traffic reaches this, so the code is usually compiled before a hot mailbox arrives.
+            "-Dpostrider.compilationThreshold=200000",
+            // Graal's thread then never exits, and so keeps its priority.
+            "-Dpolyglot.engine.CompilerIdleDelay=0",
+            // The low thresholds above would have C1 compile most of Graal.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=CompileThresholdScaling,jdk.graal.*::*,20.0",
+            "-XX:CompileCommand=CompileThresholdScaling,jdk.vm.ci.*::*,20.0",
             "-Xmn40m",
             "-XX:MaxTenuringThreshold=1");
 

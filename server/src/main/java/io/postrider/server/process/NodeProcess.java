@@ -133,7 +133,9 @@ final class NodeProcess implements NodeMonitor {
     void runMaintenance() throws InterruptedException {
         String loggedReason = null;
         HeapExpansion heapExpansion = new HeapExpansion();
+        CompilerPriority compilerPriority = CompilerPriority.createForNode();
         while (true) {
+            compilerPriority.updateThreads();
             Thread.sleep(Duration.ofSeconds(2));
             heapExpansion.updateFreeRatio();
             String reason = runtime.getWaitReason();
