@@ -43,7 +43,7 @@ final class Leadership {
     /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
     private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;
 
-    /** A batch interval grows to this length only while the loop's one core is nearly saturated. */
+    /** Twice the interval of a core that has idle time. */
     private static final int BUSY_CORE_BATCH_INTERVAL_MS = 40;
 
     final ShardContext context;
@@ -113,6 +113,11 @@ final class Leadership {
         return Math.floorDiv(context.loop().getNanoTime(), 1_000_000);
     }
 
+    /** Returns whether this node has one core, which is nearly saturated. */
+    boolean isCoreBusy() {
+        return context.loop().getBatchIntervalMs() >= BUSY_CORE_BATCH_INTERVAL_MS;
+    }
+
     long getPendingBytes() {
         return bufferedBytes + log.getPendingBytes();
     }
@@ -123,8 +128,7 @@ final class Leadership {
 
     /** Adds a command to the next log entry. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        boolean isCpuScarce = nearPeak
-                || (pacedFlush.isRequested() && context.loop().getBatchIntervalMs() >= BUSY_CORE_BATCH_INTERVAL_MS);
+        boolean isCpuScarce = nearPeak || (pacedFlush.isRequested() && isCoreBusy());
         boolean isPaced = isCpuScarce
                 ? !(command instanceof Command.MoveCommand)
                 : command instanceof Command.AppendRuns || command instanceof Command.Commit;

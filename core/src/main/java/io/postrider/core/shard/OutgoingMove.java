@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ final class OutgoingMove {
 
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
+    private static final long MIN_OVERLOAD_BACKLOG_BYTES = 2 << 20;
+    private static final long MAX_THROTTLED_COPY_BYTES = 32 << 20;
 
     final Mailbox mailbox;
     final long moveId;
@@ -128,7 +131,7 @@ final class OutgoingMove {
         boolean isRemainderSmall = transfer.estimateRemainingBytes()
                 <= (roundCount == 0 ? Math.min(chunkBytes, MAX_BYTES_WITHOUT_ROUND) : 4L * chunkBytes);
         if (!isRemainderSmall && roundCount < MAX_ROUNDS) {
-            if (++roundCount > ROUNDS_BEFORE_THROTTLING) {
+            if (++roundCount > ROUNDS_BEFORE_THROTTLING || isSourceOverloaded()) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
             roundStartMs = leadership.getMonotonicMs();
@@ -147,6 +150,17 @@ final class OutgoingMove {
     /** Returns whether new messages should wait for the departure, while the handlers consume the accepted ones. */
     boolean isDraining() {
         return drainTimer != null;
+    }
+
+    /**
+     * Returns whether a busy core has a backlog that it can copy within seconds. It copies no faster than it accepts, so the
+     * rounds would not converge without throttling. See journal/hot-mailbox.md.
+     */
+    private boolean isSourceOverloaded() {
+        long backlogBytes = mailbox.inbox.getByteCount();
+        return leadership.isCoreBusy()
+                && backlogBytes >= MIN_OVERLOAD_BACKLOG_BYTES
+                && Objects.requireNonNull(transfer).estimateRemainingBytes() <= MAX_THROTTLED_COPY_BYTES;
     }
 
     private void startDraining() {
