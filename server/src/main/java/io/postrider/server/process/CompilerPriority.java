@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -20,37 +21,37 @@ import java.util.Set;
  * core they would take the time that the burst needs. See journal/hot-mailbox.md.
  */
 final class CompilerPriority {
-    /** The system property with the nice value of the compiler threads. Without it they keep the process's priority. */
-    static final String NICENESS_PROPERTY = "postrider.compilerNiceness";
+    /** The boolean system property that enables this class. */
+    static final String ENABLED_PROPERTY = "postrider.lowCompilerPriority";
+
+    /** C2 keeps a larger share, and C1 all of it, because a slow machine stays saturated until they have compiled its code. */
+    private static final Map<String, Integer> COMPILER_NICENESS = Map.of("C2 Compiler", 5, "TruffleCompiler", 14);
 
     private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
-    private final int niceness;
-    private final List<String> threadNamePrefixes;
+    private final Map<String, Integer> nicenessByNamePrefix;
     private Set<String> previousThreadIds = Set.of();
     private Set<String> settledThreadIds = Set.of();
 
-    /** Linux truncates thread names to 15 bytes, so longer {@code threadNamePrefixes} match nothing. */
-    CompilerPriority(int niceness, String... threadNamePrefixes) {
-        this.niceness = niceness;
-        this.threadNamePrefixes = List.of(threadNamePrefixes);
+    /** Linux truncates thread names to 15 bytes, so a longer prefix matches nothing. */
+    CompilerPriority(Map<String, Integer> nicenessByNamePrefix) {
+        this.nicenessByNamePrefix = nicenessByNamePrefix;
     }
 
-    /** C1 keeps its priority, because interpreted Java code costs more than its compilation. */
     static CompilerPriority createForNode() {
-        return new CompilerPriority(Integer.getInteger(NICENESS_PROPERTY, 0), "C2 Compiler", "TruffleCompiler");
+        return new CompilerPriority(Boolean.getBoolean(ENABLED_PROPERTY) ? COMPILER_NICENESS : Map.of());
     }
 
     /** Applies the nice value to new compiler threads. Does nothing on a system without {@code /proc}. */
     void updateThreads() {
-        if (niceness == 0) {
+        if (nicenessByNamePrefix.isEmpty()) {
             return;
         }
         File directory = TASK_DIRECTORY.toFile();
         Set<String> threadIds = new HashSet<>(List.of(Objects.requireNonNullElse(directory.list(), new String[0])));
         for (String threadId : threadIds) {
-            if (!settledThreadIds.contains(threadId) && isCompilerThread(threadId)) {
-                setNiceness(Integer.parseInt(threadId));
+            if (!settledThreadIds.contains(threadId)) {
+                updateThread(threadId);
             }
         }
         // A thread has its creator's name until it runs, so each is examined twice.
@@ -58,18 +59,21 @@ final class CompilerPriority {
         previousThreadIds = threadIds;
     }
 
-    private boolean isCompilerThread(String threadId) {
+    private void updateThread(String threadId) {
         try {
             String name = Files.readString(TASK_DIRECTORY.resolve(threadId, "comm"), StandardCharsets.ISO_8859_1);
-            return threadNamePrefixes.stream().anyMatch(name::startsWith);
+            nicenessByNamePrefix.forEach((prefix, niceness) -> {
+                if (name.startsWith(prefix)) {
+                    setNiceness(Integer.parseInt(threadId), niceness);
+                }
+            });
         } catch (IOException _) {
             // The thread has exited.
-            return false;
         }
     }
 
     @SuppressWarnings("restricted")
-    private void setNiceness(int threadId) {
+    private static void setNiceness(int threadId, int niceness) {
         Linker linker = Linker.nativeLinker();
         MethodHandle setPriority = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("setpriority"),

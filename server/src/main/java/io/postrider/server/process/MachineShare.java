@@ -87,7 +87,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
             "-XX:MaxInlineLevel=6",
             "-XX:LoopOptsCount=5",
             "-XX:LoopUnrollLimit=0",
-            "-D" + CompilerPriority.NICENESS_PROPERTY + "=14",
+            "-D" + CompilerPriority.ENABLED_PROPERTY + "=true",
             // Ordinary traffic reaches this, so the code is usually compiled before a hot mailbox arrives.
             "-Dpostrider.compilationThreshold=200000",
             // Graal's thread then never exits, and so keeps its priority.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -15,7 +16,7 @@ class CompilerPriorityTest {
     @EnabledOnOs(OS.LINUX)
     void onlyMatchingThreadsGetTheNiceValue() throws Exception {
         int initialNiceness = readOwnNiceness();
-        CompilerPriority priority = new CompilerPriority(19, "test-compiler");
+        CompilerPriority priority = new CompilerPriority(Map.of("test-compiler", 19));
         priority.updateThreads();
         priority.updateThreads();
         FutureTask<Integer> compiler = new FutureTask<>(() -> {
