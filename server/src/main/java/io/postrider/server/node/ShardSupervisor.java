@@ -31,6 +31,7 @@ final class ShardSupervisor {
     private static final int TRANSFER_CHECK_INTERVAL_MS = 200;
     private static final int MAX_CHECK_INTERVAL_MS = 1000;
     private static final int MAX_SKIPPED_CHECK_COUNT = 10;
+    private static final int MAX_POSTPONED_OFFER_COUNT = 50;
     private static final int PLAN_QUERY_INTERVAL_MS = 5000;
     private static final int PEER_TIMEOUT_MS = 2000;
     private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
@@ -55,6 +56,7 @@ final class ShardSupervisor {
     private long reportedVersion;
     private int reportFailureCount;
     private int skippedCheckCount;
+    private int postponedOfferCount;
     private boolean isPlanReached;
     private boolean isReporting;
     private boolean isClosed;
@@ -141,8 +143,7 @@ final class ShardSupervisor {
             case ClusterRequest.Ping _ when shard.isLeader() -> responder.accept(Response.DONE);
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.OfferLeadership offer
-            when acceptsLeadership(offer.planVersion()) ->
-                service.prepareLeadership(() -> responder.accept(Response.DONE));
+            when acceptsLeadership(offer.planVersion()) -> answerOffer(responder);
             case ClusterRequest.RecoverReplica recovery
             when replica.getStatus().waitReason() != null
                     && replica.getStatus().lastLogTerm() == recovery.lastLogTerm() -> {
@@ -157,16 +158,25 @@ final class ShardSupervisor {
         }
     }
 
-    /** A loop that replays other shards would answer too slowly to keep the leadership. */
+    /** A loop that replays other shards would answer too slowly to keep the leadership. Moves must not wait for ever, though. */
+    private void answerOffer(Consumer<Response> responder) {
+        if (postponedOfferCount < MAX_POSTPONED_OFFER_COUNT && loop.getHost().hasApplyBacklog()) {
+            postponedOfferCount++;
+            responder.accept(shard.createRedirect());
+        } else {
+            service.prepareLeadership(() -> responder.accept(Response.DONE));
+        }
+    }
+
     private boolean acceptsLeadership(long planVersion) {
         return !loop.isStopping()
-                && !loop.getHost().hasApplyBacklog()
                 && (plan == null
                         || plan.version() <= planVersion
                         || plan.getDesiredLeaderId() == agent.getConfig().node().id());
     }
 
     private void onLeadershipChanged() {
+        postponedOfferCount = 0;
         if (reconciler != null) {
             reconciler.stop();
         }

@@ -46,11 +46,11 @@ class AvailabilityTest {
     }
 
     @Test
-    void restartedNodeLeadsNoShardWhileItRestoresAnother() {
+    void restoreOfAnotherShardPostponesLeadershipForLimitedTime() {
         scenario = new Scenario(1, Scenario.createSpec(3));
         int shardId = scenario.createMailbox("large", scenario.getMachine(0)).shardId;
         SendStream stream = scenario.openStream("large");
-        for (int count = 0; count < 1000; count++) {
+        for (int count = 0; count < 3000; count++) {
             stream.sendIncompressibleMessage(500);
         }
         scenario.waitUntilAnswered(stream);
@@ -58,15 +58,17 @@ class AvailabilityTest {
         SimulatedMachine machine = scenario.getMachine(1);
         machine.kill();
         scenario.scheduler.runFor(1000);
-        machine.setMaxDiskLatencyNanos(20 * Scheduler.NANOS_PER_MS);
+        machine.setMaxDiskLatencyNanos(100 * Scheduler.NANOS_PER_MS);
         machine.start();
-        scenario.scheduler.runFor(1500);
+        scenario.scheduler.runFor(3000);
 
         var replicas = machine.getNodes().getFirst().getReplicas();
+        assertThat(replicas).allMatch(replica -> replica.getLeaderTerm() == 0);
+        scenario.cluster.waitUntil(
+                "the node leads", () -> replicas.stream().anyMatch(replica -> replica.getLeaderTerm() > 0));
         assertThat(replicas)
                 .anyMatch(replica -> replica.getShardId() == shardId
-                        && replica.getReplica().getStatus().appliedIndex() == 0)
-                .allMatch(replica -> replica.getLeaderTerm() == 0);
+                        && replica.getReplica().getStatus().appliedIndex() == 0);
         scenario.waitUntilSettled();
         scenario.finishAndCheck();
     }
