@@ -21,7 +21,7 @@ public interface ReplicatedLog {
     /** Returns the size of the entries that are proposed and not yet applied. */
     long getPendingBytes();
 
-    /** Returns the size of the committed entries that the slowest responsive follower has yet to store and apply. */
+    /** Returns the size of the committed entries that the slowest healthy voter has yet to store and apply. */
     default long getFollowerLagBytes() {
         return 0;
     }

@@ -74,7 +74,9 @@ final class Proposer {
     long getFollowerLagBytes() {
         long appliedIndex = log.getCommitIndex();
         for (FollowerHealth follower : consensus.listFollowers()) {
-            if (follower.isResponsive()
+            if (follower.isVoter()
+                    && follower.isResponsive()
+                    && !follower.isDiskFull()
                     && follower.getAppliedIndex() >= log.getIndex().getBaseIndex()) {
                 appliedIndex = Math.min(appliedIndex, follower.getAppliedIndex());
             }
