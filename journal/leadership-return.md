@@ -17,6 +17,8 @@ In the simulator, where start-up is free, the move takes 5.1 s with the warm-up 
 (`RepairTest`). Real processes showed no gain on cores with a load average of 60 to 85: 6 to 8 s from listening to the end
 of the move before, and 5 to 8 s after. Start-up there outlasts the warm-up, which it overlaps.
 
+[restart-time.md](restart-time.md) has later work on start-up and replay.
+
 ## Rejected
 
 - Skipping the warm-up whenever a move waits. With thousands of moves a minute one always does, and a cold JVM would get
