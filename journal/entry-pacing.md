@@ -24,9 +24,6 @@ a quarter of a node's CPU time, and a third of a client loop's.
 More event loops did not help. With 6 or 7 per node instead of 4, each was 45 to 50% busy instead of 62%, but the servers
 took 13.5 to 13.7 cores, and p99 was 177 and 613 ms in runs that also had disk stalls or steal time.
 
-Not tried: a mailbox's first output opens a channel and binds the route, which are two more log entries in series, both
-unpaced. With 200,000 mailboxes such outputs stay frequent for minutes.
-
 ## Near the peak
 
 In `peer`, wake-ups, frames and log writes still took 27% of a node's CPU time with a 10 ms interval (2,800,000 messages/s,
@@ -42,3 +39,7 @@ That run was the best: later searches on another machine ended at 3,150,000 to 3
 Confirmations of sends now join the next entry instead of making their own, and a lone message does not wait for the response to the
 one before it. By calculation this saves a tenth of the entries at 1,000 messages/s. It was measured only on a busy disk, which
 hid any gain.
+
+A mailbox's first output needed five entries in series: the message, the commit, opening the channel, binding the route, and
+the send. The channel now opens while the commit is replicated. The send cannot also overlap the binding: after a failover and
+a deletion of the destination, a new mailbox of that name would get the message a second time.

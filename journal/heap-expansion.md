@@ -24,3 +24,6 @@ heap resident.
 
 In three alternating runs at 4,600,000 messages/s, the nodes' peak resident memory fell from 21-27 GiB to 17-19 GiB. The rate did
 not change measurably: neither variant sustained it, with cores to spare.
+
+At higher rates the heap still expanded. Such nodes now copy survivors once, in a young generation of 30% of the initial heap.
+A percentage would grow with each expansion and touch it. [peak-throughput.md](peak-throughput.md) has the figures.

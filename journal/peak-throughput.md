@@ -1,0 +1,85 @@
+# Peak throughput and overload
+
+## Problem
+
+`peer` sustained a probe at 4,320,000 messages/s, and then failed at 3,500,000 after an overloaded probe. Under overload the
+servers used 5 of their 12 cores. We suspected that the host throttled the disk.
+
+## Evidence
+
+The host did not throttle. Three feedback loops kept a node slow once it had fallen behind. We found them by recording the
+disk, the collector's log and a profile per second, and comparing each slow second with the median.
+
+| Observation | Cause |
+|---|---|
+| One node's heap grew from 3 to 10 GiB, with pauses of 170 to 390 ms. | Entries in flight were promoted at their first collection. The expansion was untouched memory, whose page faults lengthened the pauses and so the queues. |
+| One node ran at two thirds of its speed for 5 s, with half a core in the kernel under `allocatePage`. | An open snapshot retains pages, so the node needed new ones. It zeroed them under a lock that all four loops share, which made the snapshot last longer. |
+| The disk read up to 540 MB/s. | A leader and one follower outran the other follower, which was then served from the saturated disk. |
+
+Twelve threads with direct writes and `fdatasync` give the disk's roofline:
+
+| Blocks | 128 KiB | 256 KiB | 512 KiB | 1 MiB | 2 MiB |
+|---|---|---|---|---|---|
+| Written before, GB/s | 1.6 | 2.5 | 2.7 | 3.0 | 3.9 |
+| New, GB/s | | | 1.5-1.8 | | |
+
+Deleting files discarded their blocks at 1.4 GB/s. Snapshots are a tenth of the bytes, so by these figures they took about
+three tenths of the device's time.
+
+## Each change's own gain
+
+`bench peer --handlers java --rate 5000000 --overload`, with all changes except the one in the row. Each figure is one exact run,
+on 20 cores of a machine whose other 12 were busy. The released code handled 4,500,000 messages/s in such an overload, with JavaScript.
+
+| Variant | p99 at 5,000,000/s, ms | Handled in overload, per second | Per CPU second in overload |
+|---|---|---|---|
+| All changes, three runs | 86, 194, 160 | 7,360,000, 7,260,000, 6,840,000 | 713,000, 692,000, 642,000 |
+| Snapshot files are not reused | 133 | 6,210,000 | 658,000 |
+| No survivor space, half the young generation | 293 | 6,710,000; heaps grew to 5.3 GiB | 626,000 |
+| A fixed window of 16 MiB | 106 | 7,140,000 | 675,000 |
+| Client batches of a quarter of the round trip, as before | 120 | 7,490,000 | 714,000 |
+
+- Allocating pages outside the lock was measured together with finishing a snapshot after 16 MiB of log, a fixed young generation
+  and a smaller least window. At 5,600,000/s, the two runs before them were not sustained, and the one after had a p99 of 281 ms.
+- Client batches of a whole round trip (`ba551e5`) looked like a gain in a first pair of runs. That was noise, and they are removed.
+- The window shows no gain until a node is disturbed. With one node stopped six times for 250 ms at 5,800,000/s:
+
+| Window | Reads 10 s later | Sustained |
+|---|---|---|
+| Fixed | 120 and 400 MB/s | 1 of 2 |
+| Narrows with the slower follower's lag | None | 2 of 2 |
+
+The window needs no timer and no estimate of the follower's speed. Its floor is 256 KiB per commit, which a quorum with spare
+capacity hardly notices. Waiting for the follower outright would let one bad disk set the rate of the shard.
+
+## Why Java handlers do not reach four times Kafka's speed
+
+That needs about 8,600,000 messages/s and 840,000 per CPU second. The profile at 6,000,000/s is flat:
+
+| Stage | Share of the servers' CPU time |
+|---|---|
+| Applying messages on three replicas | 27% |
+| Sockets and frames | 15% |
+| Scheduling handlers | 13% |
+| Encoding and applying commits | 11% |
+| Handler workers | 9% |
+| Writing the log and snapshots | 8% |
+| Collector and compiler | 8% |
+| Encoding snapshots | 5% |
+
+| Design, one run each as above | Per CPU second at 5,000,000/s | Handled in overload | Per CPU second in overload |
+|---|---|---|---|
+| As built | 556,000-571,000 | 6,840,000-7,360,000 | 642,000-713,000 |
+| Message pages in huge pages | 543,000 | 6,590,000 | 640,000 |
+| Batches of 50 ms and entries of 25 ms; the median latency rose from 42 to 70 ms | 608,000 | 7,040,000 | 688,000 |
+| Commits after 4 s or 64 runs | 541,000 | 7,190,000 | 675,000 |
+| Followers store entries and apply nothing | 731,000 | 7,230,000 | 875,000 |
+
+The last row is not a usable design, because such a follower cannot take over. It bounds every design in which followers apply
+lazily, and its rate is no higher although a third of the cores are idle. The disk then writes 2.6 to 2.9 GB/s, its roofline for
+writes of that size, and the generator uses 7 of its 8 cores. The bodies alone, written three times, would need 2.6 GB/s at the target.
+
+## Chains
+
+With three sends per message at 150,000 messages/s, a hop costs 20 microseconds over all replicas. The profile is flat there
+too. Log writes, sockets and wake-ups take a third, and that part is per entry, not per message.
