@@ -8,6 +8,7 @@ public final class Host {
     final BitSet blockedDestinations = new BitSet();
     long wallClockOffsetMs;
     boolean powered = true;
+    int minBatchIntervalMs;
 
     private final String name;
     private boolean clockJumped;
@@ -28,6 +29,11 @@ public final class Host {
     public void setWallClockOffsetMs(long offsetMs) {
         wallClockOffsetMs = offsetMs;
         clockJumped |= offsetMs != 0;
+    }
+
+    /** Lengthens the batch interval of this host's loops, as a saturated core does. */
+    public void setMinBatchIntervalMs(int intervalMs) {
+        minBatchIntervalMs = intervalMs;
     }
 
     public boolean hasClockJumped() {

@@ -44,7 +44,7 @@ public final class SimulatedLoop implements EventLoop {
     /** A third of the loops batch like those of a one-core machine. */
     @Override
     public int getBatchIntervalMs() {
-        return batchIntervalMs;
+        return Math.max(batchIntervalMs, process.host.minBatchIntervalMs);
     }
 
     /** Tasks keep their order. The random delay lets frames and timers run between them. */

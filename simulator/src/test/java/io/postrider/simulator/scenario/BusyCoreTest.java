@@ -1,0 +1,37 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.SendStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BusyCoreTest {
+    private static final String MAILBOX = "rig";
+
+    @ParameterizedTest
+    @CsvSource({"80, 2200, true", "80, 100, false", "0, 2200, false"})
+    void moveThrottlesSendersOnlyIfABusyCoreHasABacklog(int batchIntervalMs, int backlogKib, boolean isThrottled) {
+        Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+        SimulatedMachine source = scenario.getMachine(0);
+        scenario.createMailbox(MAILBOX, source, "check");
+        Subscription subscription = scenario.cluster.await(scenario.operator.openSubscription(MAILBOX, "unread"));
+        SendStream stream = scenario.openStream(MAILBOX);
+        for (int sentKib = 0; sentKib < backlogKib; sentKib += 20) {
+            stream.sendMessage(20 << 10);
+        }
+        scenario.waitUntilAnswered(stream);
+        source.getHost().setMinBatchIntervalMs(batchIntervalMs);
+        scenario.startTraffic(stream, 5000);
+
+        scenario.moveMailbox(MAILBOX, scenario.getMachine(1));
+
+        assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED) > 0).isEqualTo(isThrottled);
+        scenario.cluster.await(subscription.delete());
+        scenario.finishAndCheck();
+    }
+}
