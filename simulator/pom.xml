@@ -39,6 +39,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- bin/verify runs these tests beside the clusters of the other modules. -->
+          <argLine>${argLine} -XX:+UseSerialGC -Xms512m -Xmx1g</argLine>
           <systemPropertyVariables>
             <slf4j.provider>io.postrider.simulator.environment.TraceLoggerProvider</slf4j.provider>
             <slf4j.internal.verbosity>WARN</slf4j.internal.verbosity>
