@@ -37,6 +37,9 @@ Bugs 9 to 14 each occurred once in more than 80,000 seeds. With one fix reverted
 | 14 | `StaleCatalogTest.recoveryStartsAlthoughTheOnlySeedHasAnEmptyDisk` | `recover` times out. |
 | 15 | `MembershipFaultsTest` | 10 of 27 cases fail if a silent voter is removed first, and 3 without joint quorums. |
 | 16 | `RestartRuleTest.trustedDiskDoesNotWaitForTheUncommittedEntriesOfALostLeader` | Nothing commits. |
+| 18 | `PreemptionTest` | `waitUntilHandled` times out. |
+| 19 | `CreateRetryTest.retryAfterTheDirectorysTimeoutDoesNotRecreateADeletedMailbox` | The deleted mailbox exists again. |
+| 20 | `SeedProbeTest` | The probes do not cycle through the seeds. |
 | 17 | 9203 | Two senders to a full backlog did not finish in five minutes on a slow link. | Each retry put 16 KiB into the log, of which two messages were accepted. | A channel's window shrinks with each such refusal, and grows with each saved run. |
 
 Two more came from writing down the fault model, before the first run:
