@@ -34,9 +34,10 @@ class TrafficRetentionTest {
 
     @Test
     void failoversDoNotShortenTheAging() {
-        for (int round = 0; round < 4; round++) {
+        for (int round = 0; round < 6; round++) {
+            int failoverIndex = 2 * round;
             long retentionMs = measureRetentionMs(stepIndex -> {
-                if (stepIndex % 8 == 3) {
+                if (stepIndex == failoverIndex) {
                     SimulatedMachine leader = scenario.getLeaderMachine(mailbox.shardId);
                     leader.kill();
                     leader.start();
