@@ -24,6 +24,7 @@ A seed reproduces its bug only on the code of that time. None of these lost or r
 | 18 | 28868 | A group with a long backlog never committed. | Each preemption discarded the task's completed runs, and the next task was as long. | A preemption halves the next task. |
 | 19 | 60147, 95227 | One `createMailbox` call created its mailbox twice, with another client's deletion in between. | After `TIMEOUT`, or a refusal of a retransmission, the client tried again with a new token. | A copy of an applied request passes admission, and a retry for a reserved name only waits. |
 | 20 | 79259 | A new node did not join for five minutes. | Two of three seeds were gone, and each of its rare probes chose a seed at random. | It calls the seeds in turn. |
+| 21 | 9203 | Two senders to a full backlog did not finish in five minutes on a slow link. | Each retry put 16 KiB into the log, of which two messages were accepted. | A channel's window shrinks with each such refusal, and grows with each saved run. |
 
 Bugs 9 to 14 each occurred once in more than 80,000 seeds. With one fix reverted, its scripted test fails:
 
@@ -40,7 +41,6 @@ Bugs 9 to 14 each occurred once in more than 80,000 seeds. With one fix reverted
 | 18 | `PreemptionTest` | `waitUntilHandled` times out. |
 | 19 | `CreateRetryTest.retryAfterTheDirectorysTimeoutDoesNotRecreateADeletedMailbox` | The deleted mailbox exists again. |
 | 20 | `SeedProbeTest` | The probes do not cycle through the seeds. |
-| 17 | 9203 | Two senders to a full backlog did not finish in five minutes on a slow link. | Each retry put 16 KiB into the log, of which two messages were accepted. | A channel's window shrinks with each such refusal, and grows with each saved run. |
 
 Two more came from writing down the fault model, before the first run:
 
