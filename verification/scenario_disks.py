@@ -113,6 +113,19 @@ class DataLossScenario(ClusterTestCase):
         self.recover_cluster()
         self.assert_serves_again(100)
 
+    def test_names_can_be_used_again_after_a_stale_replica_lost_moves(self):
+        self.cluster.stop_machines(["machine-1"])
+        self.run_script("moveMailbox(names.slice(0, 50), { machine: 'machine-0' })")
+        self.run_script("moveMailbox(names.slice(50), { machine: 'machine-4' }); sendNumbered(names, 10)")
+        self.cluster.erase_disks(self.LOST_MACHINES)
+        self.addCleanup(self.cluster.start_nodes().wait)
+        self.run_script("sleep(10_000)")
+        self.recover_cluster()
+        self.run_script("deleteMailbox(names, { force: true, allowEmpty: true })")
+        self.assert_converges(lambda: self.cluster.get_status().get("mailboxCount"), 0)
+        self.run_script("createMailboxes(names, { groups: counter }); sendNumbered(names, 10)")
+        self.assert_serves_again(10)
+
     def test_a_loss_under_load_leaves_a_prefix_of_each_channel(self):
         descriptions = self.run_script("listMailboxes()")
         client = self.open_console(self.cluster.operator_file)
