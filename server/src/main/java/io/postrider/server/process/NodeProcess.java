@@ -60,6 +60,7 @@ final class NodeProcess implements NodeMonitor {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int loopCount = Integer.getInteger("postrider.loops", MachineShare.chooseLoopCount(coreCount));
         directory = new DataDirectory(Path.of(options.dataDirectory()), cluster.clusterId(), Math.max(1, loopCount));
+        EngineCache.ensureWritable(directory.getPath());
         InetSocketAddress advertised = Addresses.parseAddress(options.advertisedAddress(), Addresses.DEFAULT_PORT);
         NodeInfo self = new NodeInfo(
                 directory.getIdentity().nodeId(),
