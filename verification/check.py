@@ -47,7 +47,9 @@ def summarize_faults(history):
     waits = group_by(cluster_checks.list_acknowledgement_waits(history), "language")
     moves = history.calls["move"] + [call for call in history.failures if call["operation"] == "move"]
     longest = [Counter() for _ in faults]
-    for name, calls in {"scriptAckMs": waits["script"], "pythonAckMs": waits["python"], "moveMs": moves}.items():
+    # Unlike a flush, an acknowledgement wait includes the restart of a sender that the workload killed.
+    names = "flushMs", "scriptAckMs", "pythonAckMs", "moveMs"
+    for name, calls in zip(names, (history.calls["flush"], waits["script"], waits["python"], moves)):
         for call in calls:
             overlaps = [compute_overlap_ms(call, [fault]) for fault in faults]
             if any(overlaps):
