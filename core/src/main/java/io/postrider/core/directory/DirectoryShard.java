@@ -8,6 +8,8 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.routing.TopologySource;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
@@ -15,10 +17,13 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,6 +38,7 @@ public final class DirectoryShard implements ShardService {
 
     private static final long MAX_PENDING_BYTES = 64 << 20;
     private static final int MAX_GENERATION_WAITERS = 100_000;
+    private static final int MAX_LOSS_QUERIES = 4096;
 
     private final ShardContext context;
     private final CreationAdmission admission;
@@ -40,6 +46,7 @@ public final class DirectoryShard implements ShardService {
     /** The tokens of the creations of this term that are being checked or logged. */
     private final Set<Long> pendingTokens = new HashSet<>();
 
+    private final Map<String, Cancellable> lossQueries = new LinkedHashMap<>();
     private DirectoryState state;
     private @Nullable ReplicatedLog log;
 
@@ -77,6 +84,10 @@ public final class DirectoryShard implements ShardService {
                         responder.accept(state.getNames().listNames(new Glob(list.glob()), list.afterName())));
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
             case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
+            case DirectoryRequest.ReleaseLostName release -> {
+                releaseIfLost(release.name());
+                responder.accept(Response.DONE);
+            }
             case DirectoryRequest.UpdateLocations update ->
                 proposeCommand(
                         new DirectoryCommand.ChangeLocations(update.moved(), update.deleted()),
@@ -100,6 +111,33 @@ public final class DirectoryShard implements ShardService {
             return new NameResult(location, null);
         }
         return new NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"));
+    }
+
+    /**
+     * A shard keeps a departed mailbox until the directory has its new location. An installed mailbox is therefore lost
+     * or deleted if its shard lacks it, and its location is the same before and after that answer.
+     */
+    private void releaseIfLost(String name) {
+        MailboxLocation location = state.getNames().getLocation(name);
+        if (location == null
+                || !state.isInstalled(location)
+                || lossQueries.containsKey(name)
+                || lossQueries.size() == MAX_LOSS_QUERIES) {
+            return;
+        }
+        Request query = new DataRequest.QueryMailbox(location.mailboxId());
+        lossQueries.put(name, context.cluster().callShard(location.shardId(), query, response -> {
+            lossQueries.remove(name);
+            if (response instanceof DataResponse.MoveState presence && !presence.active()) {
+                getLog().confirmLeadership(() -> removeIfUnchanged(new DirectoryRequest.NamedLocation(name, location)));
+            }
+        }));
+    }
+
+    private void removeIfUnchanged(DirectoryRequest.NamedLocation entry) {
+        if (entry.location().equals(state.getNames().getLocation(entry.name()))) {
+            proposeCommand(new DirectoryCommand.ChangeLocations(List.of(), List.of(entry)), () -> {});
+        }
     }
 
     private void allocateGeneration(Consumer<Response> responder) {
@@ -244,6 +282,8 @@ public final class DirectoryShard implements ShardService {
 
     @Override
     public void onLeadershipLost() {
+        lossQueries.values().forEach(Cancellable::cancel);
+        lossQueries.clear();
         Objects.requireNonNull(installer).stop();
         installer = null;
     }

@@ -120,6 +120,14 @@ final class MoveDriver {
         cleanup.releaseDeparture(departure);
     }
 
+    /** A negative answer lets the directory remove the name, so it must come from current state. */
+    void onQuery(DataRequest.QueryMailbox query, Consumer<Response> responder) {
+        leadership.log.confirmLeadership(() ->
+                responder.accept(new DataResponse.MoveState(leadership.state.findMailbox(query.mailboxId()) != null
+                        || leadership.state.departures.values().stream()
+                                .anyMatch(departure -> departure.mailbox().id == query.mailboxId()))));
+    }
+
     /** A negative answer cancels the reservation, so it must come from state that is known to be current. */
     void onQuery(DataRequest.QueryMove query, Consumer<Response> responder) {
         leadership.log.confirmLeadership(() -> {

@@ -86,6 +86,7 @@ final class ShardLeader implements ShardListener {
                 arrivals.onChunk(chunk, responder);
             }
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
+            case DataRequest.QueryMailbox query -> moves.onQuery(query, responder);
         }
     }
 

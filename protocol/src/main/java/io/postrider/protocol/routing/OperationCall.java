@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation on one mailbox, repeated through redirects and {@code Pending} results until it has a final result. */
 public final class OperationCall extends MailboxTracker implements PendingItem {
+    /** About four seconds of retries, after which a forced delete suspects that the mailbox is lost. */
+    private static final int REDIRECTS_PER_LOSS_CHECK = 16;
+
     private final OperationDispatcher dispatcher;
     private final RequestId requestId;
     private final Operation operation;
@@ -18,6 +21,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private @Nullable PendingItem attempt;
     private long resumeToken;
     private long progress;
+    private int notHereCount;
     private boolean dispatched;
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
@@ -68,7 +72,15 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     void onResult(OperationResult result) {
         cancel();
         switch (result) {
-            case OperationResult.NotHere notHere -> followRedirect(notHere.hint());
+            case OperationResult.NotHere notHere -> {
+                if (operation instanceof Operation.Delete delete
+                        && delete.force()
+                        && ++notHereCount % REDIRECTS_PER_LOSS_CHECK == 0) {
+                    dispatched = true;
+                    dispatcher.releaseLostName(getName());
+                }
+                followRedirect(notHere.hint());
+            }
             case OperationResult.Pending pending -> {
                 confirmLocation();
                 provisionalId = false;

@@ -1,9 +1,11 @@
 package io.postrider.protocol.routing;
 
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -18,9 +20,11 @@ import java.util.List;
 public final class OperationDispatcher {
     private final Locator locator;
     private final OperationBatcher batcher;
+    private final ShardCaller shards;
 
     OperationDispatcher(EventLoop loop, ShardCaller shards, Locator locator) {
         this.locator = locator;
+        this.shards = shards;
         batcher = new OperationBatcher(loop, shards);
         shards.addOutageListener(shardId -> batcher.listItems(shardId).forEach(OperationCall::verifyLocation));
     }
@@ -51,6 +55,11 @@ public final class OperationDispatcher {
 
     Locator getLocator() {
         return locator;
+    }
+
+    /** The caller learns the outcome from its next lookup. */
+    void releaseLostName(String name) {
+        shards.callShard(ShardIds.getDirectoryShard(name), new DirectoryRequest.ReleaseLostName(name), _ -> {});
     }
 
     PendingItem enqueueCall(OperationCall call) {

@@ -60,6 +60,9 @@ public sealed interface DataRequest extends Request {
     /** Nodes only. Asks the source whether a reservation can still be used; answered with {@code MoveState}. */
     record QueryMove(long mailboxId, long moveId, long reservationId) implements DataRequest {}
 
+    /** Nodes only. Answered with a {@code MoveState} that is active if the shard has the mailbox, served or departed. */
+    record QueryMailbox(long mailboxId) implements DataRequest {}
+
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}
 

@@ -7,9 +7,12 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -153,6 +156,37 @@ class RepairTest {
         assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.TRUST_DISKS)))
                 .hasSize(15);
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void forcedDeleteFreesTheNameOfAMailboxThatARecoveryLost() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        fixture.createMailboxes(List.of(fixture.getMachine(4)));
+        int shardId = fixture.describeMailbox("machine-4").location().shardId();
+        List<SimulatedMachine> lostMachines = new ArrayList<>(fixture.listReplicaMachines(shardId));
+        SimulatedMachine staleMachine = lostMachines.removeFirst();
+        assertThat(lostMachines).contains(fixture.getMachine(4));
+        fixture.runFor(1000);
+        staleMachine.kill();
+        for (int index = 0; index < 16; index++) {
+            fixture.await(fixture.getOperator().createMailbox("lost/" + index, Target.ofMachine("machine-4")));
+        }
+        fixture.runFor(1000);
+        lostMachines.forEach(SimulatedMachine::destroy);
+        staleMachine.start();
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        assertThat(fixture.await(fixture.getOperator().listNames("lost/*", 16))).isNotEmpty();
+        fixture.assertMessagesRetained();
+
+        fixture.getClient()
+                .router()
+                .callShard(
+                        ShardIds.getDirectoryShard("machine-4"),
+                        new DirectoryRequest.ReleaseLostName("machine-4"),
+                        _ -> {});
+        fixture.await(fixture.getOperator().deleteMailbox(Selector.of("lost/*"), true));
+
+        assertThat(fixture.await(fixture.getOperator().listNames("*", 16))).containsExactly("machine-4");
     }
 
     @Test
