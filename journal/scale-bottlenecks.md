@@ -1,7 +1,7 @@
 # Bottlenecks of a mass start
 
 `ScaleRun` starts all nodes at once in the simulator: two nodes per machine, five machines per site, three seeds, the
-pipelined Raft core, one run per row. Times are simulated. Nothing here was measured on real machines.
+pipelined Raft core, one run per row. Times are simulated. Only the last section has real machines.
 
 ## Free processors
 
@@ -37,3 +37,19 @@ Every node asked three seeds every 0.7 s and retransmitted each second: about 6,
 
 The next bottleneck is the busiest node, with 75 frames per joining node. The founders are usually the seeds, so they
 carry discovery, the catalog and the first directory replicas at once. Founding on other machines has not been tried.
+
+## The founding timeout
+
+On real machines, 2,100 nodes took 217 s to become healthy, and over 140 s of that passed before the founding. We blamed the fixed 2 s
+timeout of the Paxos calls, which now doubles up to 16 s after a ballot that timed out. One run each:
+
+| | Before | After |
+|---|---|---|
+| 600 simulated nodes | 46 s | 44 s |
+| 2,000 simulated nodes | Not finished within our limit on real time | 85 s |
+| 600 real nodes | 90-100 s | 80-85 s |
+| 2,100 real nodes, seven per core | 217 s | 200 s, with the founding after 130 s |
+
+The guess was mostly wrong, and the real runs also include other changes to start-up. Seven JVMs need over a minute of their core to
+start, and the seed among them also makes up to 2,100 TLS handshakes. The change stays, because seeds with a round trip
+above 2 s could not found a cluster at all.

@@ -114,7 +114,8 @@ Release 0.1.0 handled 20,000 to 26,000 messages/s for one mailbox. Now one site 
 50,000 for one mailbox, at a p99 of 200 to 330 ms, but with no reserve. After a move or on a slow machine a backlog forms,
 acknowledgements take 0.6 to 1 s, and the handled rate falls to about 15,000 until the hot set shifts. A profile of that state
 is flat. Its largest new item is page faults for fresh message pages, at 4% of the JVMs' time. A move then copies the backlog
-on the same core. Touching memory in advance is untried.
+on the same core. Touching memory in advance is untried. [hot-mailbox.md](hot-mailbox.md) continues from here, and replaces the
+threshold of 50,000,000.
 
 ## Large clusters
 
@@ -133,7 +134,27 @@ Outputs to one site stalled for 21 s in a run on 1,000 machines, and for 20 to 4
 signature at 23 s, but in the second run the site was idle while it waited. The virtual network had reported missing links for
 one of its machines. Two of the delays were just over the handshake timeout of 20 s, so we looked for a stuck handshake:
 7,000 TLS connections on loopback showed none, and in a later run on 300 machines the only handshakes older than 4 s were to
-nodes that had just started. The cause remains unproven.
+nodes that had just started.
+
+We then reproduced the signature on 30 machines. While six machines had no links to eight others, for 25 s in both
+directions or 10 s in one, sites had normal acknowledgements and a few outputs up to 26 s late. In such a fault the outputs of
+mailboxes that have moved away cannot reach the results mailbox, whose leader keeps its quorum. Everything arrived within 3 s of the
+links' return, so no connection or subscription stays stuck. Lost links fit the second incident, which does not prove them its cause.
+Forwarding requests through a follower would hide such a fault; it needs a new request and is not built. A slow machine can
+cause equal delays, but with slow acknowledgements: see hot-mailbox.md.
 
 About 1% of the nodes logged that their move warm-up timed out at the start. Sixty node processes on 16 cores of one
 busy machine were exact at 20,000 messages/s with a crash, in 11.6 GiB.
+
+## Cold nodes
+
+At 2,000 messages/s per machine, in the first run on 30 machines, C1 alone gave a p99 of 159 ms with 44% of the core idle. With C2
+it was 251 to 445 ms with 27 to 32% idle: C2 took 10%, and the loops 22% instead of 19%. Neither a low priority nor delaying
+the profiling tier (346 ms) closed the gap. C1 alone then failed at 30,000 messages/s per machine, with a p99 of 5.0 s against 0.8 s, so C2 stays.
+
+## Ceilings
+
+With mailboxes capped at 13,500 messages/s, 300 machines passed 24,000, 30,000, 37,500 and 47,000 messages/s each, and failed at
+59,000. Nine clusters of 30 on the same machines then ran the last four steps, but we overwrote their results before saving more than
+the end of the last line. They had had three minutes of load by then, against eight on 300 machines. Warm-up matters: an earlier
+cluster of 30 failed at 45,000 after 70 s of load. There, the saturated machines were mostly those with a device process.

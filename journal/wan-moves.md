@@ -43,4 +43,12 @@ carries the outbox, although the remainder replaces it, so that the window has a
 
 - Waiting until the outbox is delivered adds a round trip to the pause when the senders are at the source.
 - `SO_RCVBUF` turns off the kernel's tuning, and is capped by a system setting.
-- The virtual machines have an MTU of 60,000 bytes, so their first congestion window is larger than on a real link.
+
+## An MTU of 1,500
+
+The runs above had an MTU of 60,000, and so a larger first congestion window. At 1,500, moves at up to 10,000 messages/s are unchanged.
+At 50,000, a move away from the senders pauses for two round trips, about 175 ms. Most moves back take one, but 9 of 45 took 258
+to 400 ms. We suspect slow start for the remainder, and did not trace it.
+
+We guessed that a sender's first batch exceeded the initial window of 14 KiB, and cut it to 12.5 KiB. The longest pauses were 377 and 259 ms,
+against 396 and 400, and moves away still took 175 ms, so the change was dropped.
