@@ -26,7 +26,7 @@ public final class SandboxPool implements AutoCloseable {
      * saves about a microsecond per run, so a small node waits longer. See journal/handler-speed.md.
      */
     static final int COMPILATION_THRESHOLD =
-            Integer.getInteger("postrider.compilationThreshold", chooseCompilationThreshold());
+            Integer.getInteger("postrider.compilationThreshold", HAS_SPARE_CORES ? 50_000 : 1_000_000);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SandboxPool.class);
     private static final int MAX_IDLE_CONTEXTS = 4;
@@ -71,14 +71,6 @@ public final class SandboxPool implements AutoCloseable {
             idleContexts.forEach(Context::close);
             idleContexts.clear();
         }
-    }
-
-    /** On a large node, code that is attached to a busy mailbox must not saturate a worker in the interpreter. */
-    private static int chooseCompilationThreshold() {
-        if (Runtime.getRuntime().availableProcessors() >= 8) {
-            return 2000;
-        }
-        return HAS_SPARE_CORES ? 50_000 : 1_000_000;
     }
 
     Limits getLimits() {

@@ -25,7 +25,8 @@ public final class WarmUp {
 
     private static final int SLOT_COUNT = 256;
     /** On a node with spare cores the group is compiled, which also warms the compiler. */
-    private static final int BATCH_COUNT = SandboxPool.HAS_SPARE_CORES ? 150_000 / SLOT_COUNT : 8;
+    private static final int BATCH_COUNT =
+            SandboxPool.HAS_SPARE_CORES ? 3 * SandboxPool.COMPILATION_THRESHOLD / SLOT_COUNT : 8;
 
     private final HandlerWorker worker;
     private final WorkBatch batch = new WorkBatch();
