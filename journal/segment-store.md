@@ -36,6 +36,10 @@ segment space that a shard pins, not only its own bytes.
   link to its directory, and a starting node deletes those whose link dangles.
 - A shard without a quorum cannot snapshot its uncommitted entries, which would pin every later segment. They are
   copied forward, all into one segment, because a checkpoint between the copies would make the replay drop the first.
+- A power loss during that copy left the first entries in a later segment than the last ones. The earlier segment was then
+  recycled, and the next start found the log damaged. The bug was in two releases; a change of timing made one of the 200 seeds
+  reach it. The replay now ignores an incomplete copy (`TornRelocationTest`). Ignoring every incomplete batch would be simpler,
+  but existing checkpoints count the entries of such batches.
 
 Jazzer ran 1,732,117 frames and 7,085 segments (60 s each) without a finding. The segment target is slow because it
 uses real files.

@@ -2,6 +2,7 @@ package io.postrider.replication.store;
 
 import io.postrider.protocol.codec.MalformedDataException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,16 @@ final class LogReplay {
 
     private final Map<Integer, ShardState> states = new TreeMap<>();
     private final Map<Integer, EntryIndex> indexes = new TreeMap<>();
+    /** The indexes that an entry below their base has replaced since their shard's last state record. */
+    private final Map<Integer, EntryIndex> replacedIndexes = new TreeMap<>();
+
+    /** The copies of the relocation that is being read. */
+    private final List<Copy> copies = new ArrayList<>();
+
     private final byte[] watermark;
     private boolean isWatermarkReached;
+
+    private record Copy(StoredEntry entry, long position) {}
 
     LogReplay(List<Segment> segments, byte[] watermark) throws IOException {
         this.watermark = watermark;
@@ -42,6 +51,7 @@ final class LogReplay {
     private void replaySegment(Segment segment) throws IOException {
         RecordReader reader = segment.openReader(READ_AHEAD_BYTES);
         long position = segment.header().toRecord().getByteCount();
+        copies.clear();
         for (LogRecord record = reader.readRecord(position); record != null; record = reader.readRecord(position)) {
             if (record.index() < 0) {
                 throw new MalformedDataException("record index " + record.index() + " is negative");
@@ -63,6 +73,12 @@ final class LogReplay {
         states.put(record.shardId(), ShardState.CODEC.decode(record.payload()));
         EntryIndex index = getIndex(record.shardId());
         LogPosition last = new LogPosition(record.term(), record.index());
+        EntryIndex replaced = replacedIndexes.remove(record.shardId());
+        if (replaced != null && !index.contains(last) && replaced.contains(last)) {
+            // The entries that replaced it were the start of a relocation that a crash interrupted.
+            index = replaced;
+            indexes.put(record.shardId(), index);
+        }
         if (index.contains(last)) {
             index.removeAfter(last.index());
         } else {
@@ -74,15 +90,28 @@ final class LogReplay {
         EntryIndex index = getIndex(record.shardId());
         long previousIndex = record.index() - 1;
         if (previousIndex < index.getBaseIndex() || previousIndex > index.getLastIndex()) {
+            replacedIndexes.put(record.shardId(), index);
+            index = new EntryIndex();
+            indexes.put(record.shardId(), index);
             index.reset(new LogPosition(EntryIndex.UNKNOWN_TERM, previousIndex));
         } else if (index.contains(new LogPosition(record.term(), record.index()))) {
-            StoredEntry relocated = index.getEntry(record.index());
-            relocated.segment = segment;
-            relocated.position = position;
+            replayCopy(index, record.index(), segment, position);
             return;
         } else if (previousIndex < index.getLastIndex()) {
             index.removeAfter(previousIndex);
         }
         index.addEntry(record, new StoredEntry(record, segment, position));
+    }
+
+    /** An incomplete relocation is ignored. Otherwise later entries would be in an earlier segment, which is released first. */
+    private void replayCopy(EntryIndex index, long entryIndex, Segment segment, long position) {
+        copies.add(new Copy(index.getEntry(entryIndex), position));
+        if (entryIndex == index.getLastIndex()) {
+            for (Copy copy : copies) {
+                copy.entry().segment = segment;
+                copy.entry().position = copy.position();
+            }
+            copies.clear();
+        }
     }
 }
