@@ -52,3 +52,16 @@ HotSpot compiles a method with C2 after 5,000 calls, however slowly they come, a
 | Keep Netty's channels, the transport and Raft with C1 (`-XX:CompileCommand=MaxNodeLimit,PACKAGE.*::*,1`) | C2 fell to 0.2-0.5% and the total to 1.4-1.9%. Added in `7b33f32` and removed in `02f4507`: that code is a third of the loops' time in `campaign`, whose loops saturate. Its cost there was not measured. |
 | Send thousands of heartbeats at start-up | Not built: it only moves the cost out of the measured window, and adds to it. |
 | Stop the heartbeats of idle shards | Not built: a frozen leader would delay timers. |
+
+## Less inlining
+
+C2 inlines the same chain of Netty and Raft calls into each of a dozen callers, and compiles each copy. Methods that run once
+per frame gain little from that. Each row is three alternating runs on a dedicated machine, in run order.
+
+| Change | Idle CPU, % | `campaign` p99, ms | `campaign` CPU per message |
+|---|---|---|---|
+| `dontinline` for whole packages (`d6f5b2c`), against release 0.2.0 | 2.5, 1.8, 2.2 before; 1.55, 1.45, 1.65 after | 49, 52, 50 before; 54, 45, 64 after | 3 to 4% more |
+| Only for the large per-frame methods (`c5665e3`) | See [the measurements](../docs/performance.md#idle-mailboxes) | 46, 36, 48 before; 35, 36, 52 after | Unchanged |
+
+Whole packages included small accessors, which the loops call for every message. The first row's commits also differ in the
+changes of [peak-throughput.md](peak-throughput.md).

@@ -56,4 +56,10 @@ confounded by the host; its one pair of comparable runs differs by 1 ms.
 
 About one second in six still has a p99 of 50 to 130 ms. Loops wait for a CPU for 0.25 s per second in total although half
 the cores are idle, and the pinned runs show that sharing a CPU produces such spikes. That is the likely cause; it is not
-confirmed. Not tried: a lower priority for the JIT compilers, and opening a route's channel while its first commit is in flight.
+confirmed. Three later attempts gained nothing in alternating runs:
+
+| Attempt | `campaign` p99, ms |
+|---|---|
+| JIT compilers at a low priority, or C1 alone | 45 to 69, above the default's |
+| Compiling handlers after 2,000 calls instead of 50,000 (`f93d373`, removed in `a2b5f7f`) | 63, 57, 49, 70 before; 47, 104, 57, 66 after |
+| A survivor space, as on smaller nodes | Within the default's range |
