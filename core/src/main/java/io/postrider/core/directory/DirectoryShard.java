@@ -2,6 +2,7 @@ package io.postrider.core.directory;
 
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
+import io.postrider.core.policy.RecentRefusals;
 import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -20,8 +21,9 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +45,10 @@ public final class DirectoryShard implements ShardService {
     private final ShardContext context;
     private final CreationAdmission admission;
 
-    /** The tokens of the creations of this term that are being checked or logged. */
-    private final Set<Long> pendingTokens = new HashSet<>();
+    /** By token, the responders of the creations of this term that are being checked or logged, and of their copies. */
+    private final Map<Long, Set<Consumer<Response>>> pendingCreations = new HashMap<>();
+
+    private final RecentRefusals<CreationKey> refusals = new RecentRefusals<>();
 
     private final Map<String, Cancellable> lossQueries = new LinkedHashMap<>();
     private DirectoryState state;
@@ -152,7 +156,9 @@ public final class DirectoryShard implements ShardService {
         });
     }
 
-    /** A client takes a refusal as final, so a copy of a request that is applied or in progress must not get one. */
+    private record CreationKey(long token, String name) {}
+
+    /** A client takes a refusal as final, so all copies of a request get the verdict of the first. */
     private void createMailboxes(DirectoryRequest.Create request, Consumer<Response> responder) {
         Failure refusal = checkNames(request.mailboxes().stream()
                 .map(DirectoryRequest.NewMailbox::name)
@@ -161,36 +167,41 @@ public final class DirectoryShard implements ShardService {
             responder.accept(refusal);
             return;
         }
-        if (getLog().getPendingBytes() > MAX_PENDING_BYTES || !pendingTokens.add(request.token())) {
+        Set<Consumer<Response>> responders = pendingCreations.get(request.token());
+        if (responders != null) {
+            responders.add(responder);
+            return;
+        }
+        if (getLog().getPendingBytes() > MAX_PENDING_BYTES) {
             responder.accept(createOverloadFailure());
             return;
         }
+        pendingCreations.put(request.token(), new LinkedHashSet<>(List.of(responder)));
         Installer termInstaller = Objects.requireNonNull(installer);
         long token = computeToken(request, _ -> true);
         if (state.hasToken(token)) {
-            getLog().confirmLeadership(() -> respondToCreate(request, _ -> null, responder));
+            getLog().confirmLeadership(() -> respondToCreate(request, _ -> null));
         } else if (getLog().isDiskFull()) {
             Failure failure =
                     new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full");
-            getLog().confirmLeadership(() -> respondToCreate(request, _ -> failure, responder));
+            getLog().confirmLeadership(() -> respondToCreate(request, _ -> failure));
         } else {
             admission.checkRequest(request, failures -> {
                 if (installer == termInstaller) {
-                    reserveNames(request, token, failures, responder);
+                    reserveNames(request, token, failures);
                 }
             });
         }
     }
 
     /** {@code fullToken} is the token if all names are admitted. */
-    private void reserveNames(
-            DirectoryRequest.Create request,
-            long fullToken,
-            @Nullable Failure[] failures,
-            Consumer<Response> responder) {
+    private void reserveNames(DirectoryRequest.Create request, long fullToken, @Nullable Failure[] failures) {
         List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
+            if (failures[index] == null) {
+                failures[index] = refusals.findRefusal(new CreationKey(request.token(), mailbox.name()));
+            }
             if (failures[index] == null) {
                 failures[index] = Objects.requireNonNull(installer).checkCapacity(mailbox.shardId());
             }
@@ -198,7 +209,7 @@ public final class DirectoryShard implements ShardService {
                 admitted.add(mailbox);
             }
         }
-        Runnable respond = () -> respondToCreate(request, index -> failures[index], responder);
+        Runnable respond = () -> respondToCreate(request, index -> failures[index]);
         if (admitted.isEmpty()) {
             getLog().confirmLeadership(respond);
         } else {
@@ -212,17 +223,19 @@ public final class DirectoryShard implements ShardService {
     }
 
     /** A name that exists gets its location instead of its failure. */
-    private void respondToCreate(
-            DirectoryRequest.Create request,
-            IntFunction<@Nullable Failure> failureByIndex,
-            Consumer<Response> responder) {
-        pendingTokens.remove(request.token());
+    private void respondToCreate(DirectoryRequest.Create request, IntFunction<@Nullable Failure> failureByIndex) {
+        Set<Consumer<Response>> responders = Objects.requireNonNull(pendingCreations.remove(request.token()));
         List<NameResult> results = new ArrayList<>(request.mailboxes().size());
         for (DirectoryRequest.NewMailbox mailbox : request.mailboxes()) {
             MailboxLocation location = state.getNames().getLocation(mailbox.name());
-            results.add(new NameResult(location, location == null ? failureByIndex.apply(results.size()) : null));
+            Failure failure = location == null ? failureByIndex.apply(results.size()) : null;
+            if (failure != null) {
+                refusals.addRefusal(new CreationKey(request.token(), mailbox.name()), failure);
+            }
+            results.add(new NameResult(location, failure));
         }
-        Objects.requireNonNull(installer).respondWhenInstalled(results, responder);
+        Objects.requireNonNull(installer)
+                .respondWhenInstalled(results, response -> responders.forEach(responder -> responder.accept(response)));
     }
 
     /** A retry for which the controllers admit other names is not a duplicate. */
@@ -275,7 +288,6 @@ public final class DirectoryShard implements ShardService {
     @Override
     public void onLeadershipAcquired(long term) {
         generationWaiterCount = 0;
-        pendingTokens.clear();
         installer = new Installer(context, state, this::proposeCommand);
         installer.start();
     }
@@ -284,6 +296,7 @@ public final class DirectoryShard implements ShardService {
     public void onLeadershipLost() {
         lossQueries.values().forEach(Cancellable::cancel);
         lossQueries.clear();
+        pendingCreations.clear();
         Objects.requireNonNull(installer).stop();
         installer = null;
     }

@@ -1,11 +1,8 @@
 package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.HeldRequest.Item;
 import io.postrider.core.state.Command;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -15,14 +12,11 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Takes operations through validation, controllers and the log, and then keeps unfinished ones waiting on their mailbox.
+ * Takes operations through validation, admission and the log, and then keeps unfinished ones waiting on their mailbox.
  * A result is derived only from state that a log entry or a quorum has shown to be current.
  */
 final class OperationServer {
@@ -31,13 +25,12 @@ final class OperationServer {
     private final Long2ObjectOpenHashMap<List<Item>> waitingItems = new Long2ObjectOpenHashMap<>();
     private final List<Item> wokenItems = new ArrayList<>();
     private final DeferredTask evaluation;
-
-    /** The requests that have passed their checks and are not yet applied. A retransmission must not be refused. */
-    private final Set<DataRequest.Item> proposedRequests = new HashSet<>();
+    private final OperationAdmission admission;
 
     OperationServer(Leadership leadership, OperationEvaluator evaluator) {
         this.leadership = leadership;
         this.evaluator = evaluator;
+        admission = new OperationAdmission(leadership);
         evaluation = new DeferredTask(leadership, 0, this::evaluateWokenItems);
     }
 
@@ -55,12 +48,14 @@ final class OperationServer {
             List<Item> items = call.addItems(group);
             Failure failure = OperationValidator.validate(group, role, leadership.context.validator());
             if (failure != null) {
-                refuseItems(items, failure, onStepDone);
+                items.forEach(item -> item.finish(failure));
+                onStepDone.run();
             } else if (group.operation() instanceof Operation.Read) {
                 needsBarrier |= !items.stream().allMatch(evaluator::toleratesStaleState);
                 onStepDone.run();
             } else {
-                startChange(group.operation(), items, onStepDone);
+                admission.admitItems(
+                        group.operation(), items, admitted -> proposeChange(group.operation(), admitted, onStepDone));
             }
         }
         if (needsBarrier) {
@@ -79,64 +74,6 @@ final class OperationServer {
         }
     }
 
-    private static void refuseItems(List<Item> items, Failure failure, Runnable onDone) {
-        items.forEach(item -> item.finish(failure));
-        onDone.run();
-    }
-
-    private void startChange(Operation operation, List<Item> items, Runnable onDone) {
-        leadership.prepareGroups(OperationValidator.getGroups(operation), Slice.EMPTY, failure -> {
-            if (failure == null) {
-                checkControllers(operation, items, onDone);
-            } else {
-                refuseItems(items, failure, onDone);
-            }
-        });
-    }
-
-    /** An item whose mailbox is absent is not logged, because the mailbox's controller has not seen it. */
-    private void checkControllers(Operation operation, List<Item> items, Runnable onDone) {
-        List<Item> newItems = new ArrayList<>();
-        List<Item> checkedItems = new ArrayList<>();
-        List<PolicyService.Check> checks = new ArrayList<>();
-        for (Item item : items) {
-            Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
-            if (mailbox != null && proposedRequests.contains(item.request)) {
-                newItems.add(item);
-            } else if (mailbox != null
-                    && !(operation instanceof Operation.Deduplicated
-                            && mailbox.requests.find(item.request.requestId()) != null)) {
-                Failure shortage = leadership.growth.checkOperation(mailbox, operation);
-                if (shortage != null) {
-                    item.finish(shortage);
-                    continue;
-                }
-                newItems.add(item);
-                for (PolicyService.Check check :
-                        OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {
-                    checks.add(check);
-                    checkedItems.add(item);
-                }
-            }
-        }
-        Consumer<List<@Nullable String>> onChecked = reasons -> {
-            for (int index = 0; index < reasons.size(); index++) {
-                if (reasons.get(index) != null && checkedItems.get(index).isOpen()) {
-                    checkedItems
-                            .get(index)
-                            .finish(new Failure(
-                                    ErrorCode.VETOED, checks.get(index).hook() + " refused: " + reasons.get(index)));
-                }
-            }
-            proposeChange(operation, newItems.stream().filter(Item::isOpen).toList(), onDone);
-        };
-        if (checks.isEmpty()) {
-            onChecked.accept(new ArrayList<>());
-        } else {
-            leadership.context.policy().check(checks, onChecked);
-        }
-    }
-
     private void proposeChange(Operation operation, List<Item> items, Runnable onDone) {
         if (items.isEmpty()) {
             onDone.run();
@@ -144,14 +81,11 @@ final class OperationServer {
         }
         List<DataRequest.Item> requests =
                 items.stream().map(item -> item.request).toList();
-        if (operation instanceof Operation.Deduplicated) {
-            proposedRequests.addAll(requests);
-        }
         leadership.propose(
                 new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
                 24L * items.size(),
                 response -> {
-                    requests.forEach(proposedRequests::remove);
+                    admission.onApplied(requests);
                     List<OperationResult> results = ((DataResponse.Executed) response).results();
                     for (int index = 0; index < results.size(); index++) {
                         if (!(results.get(index) instanceof OperationResult.Pending)) {

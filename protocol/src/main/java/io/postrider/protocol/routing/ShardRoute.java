@@ -1,13 +1,18 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -72,6 +77,11 @@ final class ShardRoute implements LeaderTracker.Listener {
         if (peer != leaderPeer) {
             return;
         }
+        // Repeating a request that the leader cannot decode would close its connection for all calls, again and again.
+        List<Call> failedCalls = calls.stream()
+                .filter(call -> call.needsUpgradedNode && call.receiver == peer)
+                .toList();
+        failedCalls.forEach(Call::cancel);
         if (calls.isEmpty()) {
             tracker.clearConfirmation();
         } else {
@@ -79,6 +89,8 @@ final class ShardRoute implements LeaderTracker.Listener {
             tracker.clearLeader();
             tracker.startSearch();
         }
+        failedCalls.forEach(call -> call.callback.accept(
+                new Failure(ErrorCode.UNAVAILABLE, "the leader of shard " + shardId + " closed the connection")));
     }
 
     @Override
@@ -142,6 +154,10 @@ final class ShardRoute implements LeaderTracker.Listener {
         private final long startedAtNs = loop.getNanoTime();
         private final RpcCaller.Exchange exchange;
         private final Consumer<Response> callback;
+        private final boolean needsUpgradedNode;
+        /** A former leader's refusal of such a request does not keep its successor from applying a copy. */
+        private final boolean ignoresFormerReceivers;
+
         /** The peer that is expected to respond, or null while the request must be sent. */
         private @Nullable Peer receiver;
 
@@ -151,6 +167,9 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
+            needsUpgradedNode = request.needsUpgradedNode();
+            ignoresFormerReceivers =
+                    request instanceof DataRequest.Execute || request instanceof DirectoryRequest.Create;
             exchange = caller.openExchange(shardId, request, this::onResponse);
         }
 
@@ -165,11 +184,15 @@ final class ShardRoute implements LeaderTracker.Listener {
         }
 
         private void onResponse(Peer sender, Response response) {
+            boolean isFromReceiver = receiver != null && receiver.getNodeId() == sender.getNodeId();
+            if (ignoresFormerReceivers && !isFromReceiver) {
+                return;
+            }
             if (!(response instanceof Response.NotLeader notLeader)) {
                 tracker.recordResponse(sender.getNodeId());
                 cancel();
                 callback.accept(response);
-            } else if (receiver != null && receiver.getNodeId() == sender.getNodeId()) {
+            } else if (isFromReceiver) {
                 receiver = null;
                 tracker.recordNotLeader(sender.getNodeId(), notLeader);
                 tracker.startSearch();

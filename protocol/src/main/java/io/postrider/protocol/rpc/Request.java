@@ -1,4 +1,9 @@
 package io.postrider.protocol.rpc;
 
 /** A call to one shard. Every request may be delivered more than once, and arbitrarily late. */
-public sealed interface Request permits DataRequest, DirectoryRequest, ClusterRequest {}
+public sealed interface Request permits DataRequest, DirectoryRequest, ClusterRequest {
+    /** Returns whether release 0.2.0 lacks this request. Its nodes then close the connection. */
+    default boolean needsUpgradedNode() {
+        return this instanceof DirectoryRequest.ReleaseLostName || this instanceof DataRequest.QueryMailbox;
+    }
+}

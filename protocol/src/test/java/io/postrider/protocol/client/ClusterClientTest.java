@@ -12,6 +12,9 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,19 @@ class ClusterClientTest {
                 .hasSizeLessThan(100)
                 .allMatch(request ->
                         ((DirectoryRequest.Create) request).mailboxes().size() <= 1000);
+    }
+
+    @Test
+    void doesNotRepeatARequestThatAnOlderNodeCannotDecode() {
+        for (Request request : List.of(new DirectoryRequest.ReleaseLostName("box"), new DataRequest.QueryMailbox(1))) {
+            cluster.unknownRequestTypes.add(request.getClass());
+            List<Response> responses = new ArrayList<>();
+
+            cluster.router.callShard(getDataShard(0), request, responses::add);
+            cluster.loop.runUntil(() -> !responses.isEmpty() || cluster.countRequests(request.getClass()) > 1);
+
+            assertThat(responses).singleElement().isInstanceOf(Failure.class);
+        }
     }
 
     @Test

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the engines of all nodes share: the user code, and the record of every run. */
 public final class HandlerRuntime {
-    /** The mask of a group that defines every handler. */
     final Scheduler scheduler;
 
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
+    int controllerDelayMs;
     boolean vetoed;
     int longestTimeSliceMs;
 
@@ -54,6 +54,10 @@ public final class HandlerRuntime {
 
     public void setFaults(EngineFaults faults) {
         this.faults = faults;
+    }
+
+    public void setControllerDelayMs(int controllerDelayMs) {
+        this.controllerDelayMs = controllerDelayMs;
     }
 
     /** Reports each run after it has ended, whether or not it commits. */

@@ -62,7 +62,7 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
     /** A simulated controller refuses the hooks that its source text names. */
     @Override
     public void evaluate(List<Call> calls, Consumer<List<@Nullable String>> callback) {
-        scheduleAfterDelay(0, () -> {
+        scheduleAfterDelay(runtime.controllerDelayMs, () -> {
             List<@Nullable String> reasons = new ArrayList<>();
             for (Call call : calls) {
                 reasons.add(call.source().contains(call.hook()) ? "the controller refuses " + call.hook() : null);
