@@ -17,6 +17,39 @@ if the shard has neither the mailbox nor a departure, and the location has not c
 
 With the check temporarily run on every lookup, 2,000 simulator seeds passed, so it released no live name there.
 
+## Stale copies
+
+A shard that forgot a departure or a deletion kept an old copy, which no name reached and whose handlers ran. The same check
+found about 30 of them.
+
+`recover --accept-data-loss` now ends with two rounds over all data shards (`ClusterReconciliation`, `Reconciler`). In the first,
+each shard announces its locations, so that a stale directory cannot make an old copy supersede the current one. In the second,
+a shard resolves each mailbox that the directory does not list at its shard and epoch:
+
+| The directory lists | Action |
+|---|---|
+| Another shard, which serves the mailbox | `DiscardCopy` |
+| Another shard with a reservation, departure or deletion | Compare again |
+| Another shard that lacks it, before and after that answer | `RaiseEpoch` above the listed epoch |
+| This shard at a later epoch | `RaiseEpoch`, or the directory and clients would ignore the next move |
+| No such mailbox id | `DiscardCopy` if this shard has accepted data loss and the directory shard never has |
+
+| Rejected | Reason |
+|---|---|
+| Each new leader of a recovered shard reconciles by itself | It misses the intact shards when the directory is stale, has no barrier between the rounds, and costs lookups at every failover. |
+| Discarding with a forced `Delete` | It removes the name and closes the outbox's channels, which the current copy uses, and it has no epoch condition. |
+| Discarding whenever the directory has a later epoch | The destination may have lost the arrival too. |
+| Pausing handlers until the comparison | A recovered shard would depend on the directory after every failover. |
+
+Old replicas cannot decode the two commands, and reports carry no version, so the client first probes every reachable node.
+
+With the second round temporarily repeated every 0 to 300 ms on every leader, and without the condition on the shard's own data
+loss, 5,000 simulator seeds passed and neither command ever took effect. Five of the six cases in `ReconciliationTest` fail
+without the reconciliation, and the sixth fails without the condition on the directory. No test depends on the barrier.
+
 ## Open
 
-A shard that forgot a departure keeps an old copy, which no name reaches. `status` reports neither it nor a lost name.
+- A mailbox whose creation the directory lost keeps running without a name. Restoring the name would race with deletions.
+- A stale copy that moves during the rounds can be missed until the command is repeated. A deleted one is then kept for good.
+- There is no reconciliation while any shard lacks a leader.
+- `status` reports neither a lost name nor a mailbox without one.

@@ -92,6 +92,7 @@ public final class DirectoryShard implements ShardService {
                 releaseIfLost(release.name());
                 responder.accept(Response.DONE);
             }
+            case DirectoryRequest.ReconcileLocations reconcile -> reconcileLocations(reconcile.entries(), responder);
             case DirectoryRequest.UpdateLocations update ->
                 proposeCommand(
                         new DirectoryCommand.ChangeLocations(update.moved(), update.deleted()),
@@ -117,6 +118,19 @@ public final class DirectoryShard implements ShardService {
         return new NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"));
     }
 
+    private void reconcileLocations(List<DirectoryRequest.NamedLocation> entries, Consumer<Response> responder) {
+        Runnable respond = () -> responder.accept(new DirectoryResponse.ReconciledLocations(
+                entries.stream().map(entry -> lookUpName(entry.name())).toList(), getLog().hasAcceptedDataLoss()));
+        List<DirectoryRequest.NamedLocation> moved = entries.stream()
+                .filter(entry -> state.getNames().isOlderThan(entry.name(), entry.location()))
+                .toList();
+        if (moved.isEmpty()) {
+            getLog().confirmLeadership(respond);
+        } else {
+            proposeCommand(new DirectoryCommand.ChangeLocations(moved, List.of()), respond);
+        }
+    }
+
     /**
      * A shard keeps a departed mailbox until the directory has its new location. An installed mailbox is therefore lost
      * or deleted if its shard lacks it, and its location is the same before and after that answer.
@@ -132,7 +146,8 @@ public final class DirectoryShard implements ShardService {
         Request query = new DataRequest.QueryMailbox(location.mailboxId());
         lossQueries.put(name, context.cluster().callShard(location.shardId(), query, response -> {
             lossQueries.remove(name);
-            if (response instanceof DataResponse.MoveState presence && !presence.active()) {
+            if (response instanceof DataResponse.MailboxPresence(DataResponse.Presence presence)
+                    && presence == DataResponse.Presence.ABSENT) {
                 getLog().confirmLeadership(() -> removeIfUnchanged(new DirectoryRequest.NamedLocation(name, location)));
             }
         }));

@@ -32,9 +32,14 @@ final class NameTable {
         return isAdded;
     }
 
-    void raiseEpoch(String name, MailboxLocation location) {
+    /** Returns whether {@code name} maps to an earlier epoch of the mailbox at {@code location}. */
+    boolean isOlderThan(String name, MailboxLocation location) {
         MailboxLocation current = locations.get(name);
-        if (current != null && current.mailboxId() == location.mailboxId() && current.epoch() < location.epoch()) {
+        return current != null && current.mailboxId() == location.mailboxId() && current.epoch() < location.epoch();
+    }
+
+    void raiseEpoch(String name, MailboxLocation location) {
+        if (isOlderThan(name, location)) {
             preserveEntry(name, locations.put(name, location));
         }
     }

@@ -26,6 +26,11 @@ public interface ReplicatedLog {
         return 0;
     }
 
+    /** Returns whether a forced recovery, at any time in the shard's history, may have discarded committed entries. */
+    default boolean hasAcceptedDataLoss() {
+        return false;
+    }
+
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
 }

@@ -123,9 +123,7 @@ final class MoveDriver {
     /** A negative answer lets the directory remove the name, so it must come from current state. */
     void onQuery(DataRequest.QueryMailbox query, Consumer<Response> responder) {
         leadership.log.confirmLeadership(() ->
-                responder.accept(new DataResponse.MoveState(leadership.state.findMailbox(query.mailboxId()) != null
-                        || leadership.state.departures.values().stream()
-                                .anyMatch(departure -> departure.mailbox().id == query.mailboxId()))));
+                responder.accept(new DataResponse.MailboxPresence(leadership.state.getPresence(query.mailboxId()))));
     }
 
     /** A negative answer cancels the reservation, so it must come from state that is known to be current. */

@@ -31,6 +31,8 @@ final class ShardLeader implements ShardListener {
     private final AppendServer appends;
     private final OperationServer operations;
     private final ShardReporter reporter;
+    private final Reconciler announcer;
+    private final Reconciler resolver;
 
     ShardLeader(Leadership leadership) {
         this.leadership = leadership;
@@ -45,6 +47,8 @@ final class ShardLeader implements ShardListener {
         reporter = new ShardReporter(leadership, moves);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
+        announcer = new Reconciler(leadership, false);
+        resolver = new Reconciler(leadership, true);
         ShardState state = leadership.state;
         state.getMailboxes().forEach(this::onMailboxAdded);
         state.departures.values().forEach(this::onDeparted);
@@ -67,7 +71,7 @@ final class ShardLeader implements ShardListener {
     void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
             case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
-            case DataRequest.GetReport _ -> Role.OPERATOR;
+            case DataRequest.GetReport _, DataRequest.Reconcile _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
         Failure refusal = Refusals.checkRole(request, role, requiredRole);
@@ -87,6 +91,8 @@ final class ShardLeader implements ShardListener {
             }
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
             case DataRequest.QueryMailbox query -> moves.onQuery(query, responder);
+            case DataRequest.Reconcile reconcile ->
+                (reconcile.resolvesConflicts() ? resolver : announcer).reconcileMailboxes(responder);
         }
     }
 
@@ -120,6 +126,16 @@ final class ShardLeader implements ShardListener {
         if (mailbox.watched) {
             operations.wakeItems(mailbox.id);
         }
+    }
+
+    @Override
+    public void onEpochRaised(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            onGroupReset(group);
+        }
+        outboxes.onMailboxRemoved(mailbox);
+        outboxes.onMailboxAdded(mailbox);
+        onMailboxChanged(mailbox);
     }
 
     @Override

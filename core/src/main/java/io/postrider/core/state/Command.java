@@ -47,6 +47,12 @@ public sealed interface Command {
 
     record ForgetClosure(ChannelClosure closure) implements Command {}
 
+    /** Removes a stale copy. The name and the outbox's channels stay, because they belong to the current copy. */
+    record DiscardCopy(long mailboxId, long epoch) implements Command {}
+
+    /** Makes a stale copy supersede the later epochs that a forced recovery has lost. */
+    record RaiseEpoch(long mailboxId, long epoch, long newEpoch) implements Command {}
+
     /** The committed state from which handlers ran. */
     record RunId(long mailboxId, long epoch, int groupId, long version) {}
 

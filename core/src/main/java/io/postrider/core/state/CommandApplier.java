@@ -79,6 +79,8 @@ public final class CommandApplier {
             case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket());
             case Command.ForgetDeletion forget -> state.deletions.remove(forget.mailboxId());
             case Command.ForgetClosure forget -> state.closures.remove(forget.closure());
+            case Command.DiscardCopy discard -> discardCopy(discard);
+            case Command.RaiseEpoch raise -> raiseEpoch(raise);
             case Command.RunCommand _ -> throw new IllegalArgumentException("run commands need the term check");
         }
         return Response.DONE;
@@ -118,6 +120,22 @@ public final class CommandApplier {
             }
         }
         state.lastInstalledIds[request.directoryShardId()] = highestId;
+    }
+
+    private void discardCopy(Command.DiscardCopy command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && mailbox.epoch == command.epoch()) {
+            state.removeMailbox(mailbox);
+            mailbox.inbox.clear();
+        }
+    }
+
+    private void raiseEpoch(Command.RaiseEpoch command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && mailbox.epoch == command.epoch()) {
+            mailbox.epoch = command.newEpoch();
+            state.listener.onEpochRaised(mailbox);
+        }
     }
 
     private void expireTimer(Command.ExpireTimer command) {

@@ -18,7 +18,10 @@ public interface ShardListener {
     /** Follows every change other than accepted messages. */
     default void onMailboxChanged(Mailbox mailbox) {}
 
-    /** The mailbox departed or was deleted. */
+    /** The proposed commands of the mailbox's previous epoch will not apply. */
+    default void onEpochRaised(Mailbox mailbox) {}
+
+    /** The mailbox departed, or was deleted or discarded. */
     default void onMailboxRemoved(Mailbox mailbox) {}
 
     /** The group is new or was changed by something other than its own commit, so uncommitted runs are void. */

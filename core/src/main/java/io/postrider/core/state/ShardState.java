@@ -8,6 +8,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
@@ -67,6 +68,16 @@ public final class ShardState {
 
     public @Nullable MailboxLocation findHint(long mailboxId) {
         return hints.get(mailboxId);
+    }
+
+    public DataResponse.Presence getPresence(long mailboxId) {
+        if (findMailbox(mailboxId) != null) {
+            return DataResponse.Presence.SERVED;
+        }
+        boolean isTransient = reservations.containsKey(mailboxId)
+                || deletions.containsKey(mailboxId)
+                || departures.keySet().stream().anyMatch(key -> key.mailboxId() == mailboxId);
+        return isTransient ? DataResponse.Presence.TRANSIENT : DataResponse.Presence.ABSENT;
     }
 
     public MailboxLocation getLocation(Mailbox mailbox) {

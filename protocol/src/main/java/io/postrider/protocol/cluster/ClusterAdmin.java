@@ -32,7 +32,10 @@ public final class ClusterAdmin {
         this(router, _ -> {});
     }
 
-    /** Calls {@code refusalListener} when a node refuses its report to the caller's role, and so would count as down. */
+    /**
+     * Calls {@code refusalListener} when a node refuses its report to the caller's role, and so would count as down, or
+     * refuses the last stage of {@link #recover}.
+     */
     public ClusterAdmin(Router router, Consumer<Failure> refusalListener) {
         this.refusalListener = refusalListener;
         this.router = router;
@@ -99,6 +102,10 @@ public final class ClusterAdmin {
     /** Revives the shards without a leader that {@code mode} permits, and reports the ids of those that got one. */
     public Cancellable recover(RecoveryMode mode, Consumer<List<Integer>> callback) {
         return new ShardRecovery(this, router, mode, callback).start();
+    }
+
+    Cancellable reconcileMailboxes(StatusBuilder reports, Runnable onReconciled) {
+        return new ClusterReconciliation(router, reports, onReconciled, refusalListener).start();
     }
 
     Cancellable collectReports(boolean isDetailed, Consumer<StatusBuilder> callback) {

@@ -16,7 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader in
- * any poll: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica.
+ * any poll: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica and
+ * reconcile the mailboxes with the directory.
  */
 final class ShardRecovery {
     private static final int POLL_INTERVAL_MS = 250;
@@ -25,6 +26,7 @@ final class ShardRecovery {
 
     private final ClusterAdmin admin;
     private final Router router;
+    private final boolean acceptsDataLoss;
     private final Consumer<List<Integer>> callback;
     private final ArrayDeque<RecoveryMode> remainingStages = new ArrayDeque<>();
     private final CancellableSlot slot = new CancellableSlot();
@@ -36,8 +38,9 @@ final class ShardRecovery {
         this.admin = admin;
         this.router = router;
         this.callback = callback;
+        acceptsDataLoss = mode == RecoveryMode.ACCEPT_DATA_LOSS;
         remainingStages.add(RecoveryMode.TRUST_DISKS);
-        if (mode == RecoveryMode.ACCEPT_DATA_LOSS) {
+        if (acceptsDataLoss) {
             remainingStages.add(mode);
         }
     }
@@ -57,7 +60,13 @@ final class ShardRecovery {
         boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
             attemptedIds.removeAll(leaderlessIds);
-            callback.accept(List.copyOf(attemptedIds));
+            Runnable onFinished = () -> callback.accept(List.copyOf(attemptedIds));
+            // Also if no shard was recovered, so that a repetition completes an interrupted run.
+            if (acceptsDataLoss && leaderlessIds.isEmpty()) {
+                slot.setStep(admin.reconcileMailboxes(reports, onFinished));
+            } else {
+                onFinished.run();
+            }
             return;
         }
         if (isStageOver) {

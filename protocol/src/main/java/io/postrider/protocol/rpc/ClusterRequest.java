@@ -17,7 +17,7 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, GetTopology _ -> Role.DEVICE;
-            case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, RecoverReplica _, ProbeReconciliation _ -> Role.OPERATOR;
             case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -46,6 +46,9 @@ public sealed interface ClusterRequest extends Request {
 
     /** Revives the node's replica of the addressed shard, if it has no leader and its log still ends in {@code lastLogTerm}. */
     record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
+
+    /** Answered with {@code Done}. Version 0.2.0, which cannot apply the commands of a reconciliation, disconnects instead. */
+    record ProbeReconciliation() implements ClusterRequest {}
 
     /** Answered with {@code Done} once the follower is ready to lead the addressed shard. */
     record OfferLeadership(long planVersion) implements ClusterRequest {}

@@ -60,8 +60,16 @@ public sealed interface DataRequest extends Request {
     /** Nodes only. Asks the source whether a reservation can still be used; answered with {@code MoveState}. */
     record QueryMove(long mailboxId, long moveId, long reservationId) implements DataRequest {}
 
-    /** Nodes only. Answered with a {@code MoveState} that is active if the shard has the mailbox, served or departed. */
+    /** Nodes only. Answered with {@code MailboxPresence}. */
     record QueryMailbox(long mailboxId) implements DataRequest {}
+
+    /**
+     * Gives the directory the locations of the shard's mailboxes, and is then answered with {@code Done}.
+     *
+     * @param resolvesConflicts whether to also discard or restore the mailboxes that the directory does not list here. Set it
+     *     only after every data shard has answered without it.
+     */
+    record Reconcile(boolean resolvesConflicts) implements DataRequest {}
 
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}

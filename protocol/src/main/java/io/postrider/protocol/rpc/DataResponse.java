@@ -30,6 +30,16 @@ public sealed interface DataResponse extends Response {
 
     record MoveState(boolean active) implements DataResponse {}
 
+    record MailboxPresence(Presence presence) implements DataResponse {}
+
+    /** What a shard holds of a mailbox. */
+    enum Presence {
+        SERVED,
+        /** A reservation, a departure or a deletion, each of which ends by itself. */
+        TRANSIENT,
+        ABSENT
+    }
+
     /**
      * A run that was not saved in full.
      *

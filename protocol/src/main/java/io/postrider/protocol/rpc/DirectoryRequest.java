@@ -15,7 +15,7 @@ public sealed interface DirectoryRequest extends Request {
         return switch (this) {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
             case ListNames _, Create _, ReleaseLostName _ -> Role.OPERATOR;
-            case UpdateLocations _ -> Role.NODE;
+            case UpdateLocations _, ReconcileLocations _ -> Role.NODE;
         };
     }
 
@@ -42,6 +42,9 @@ public sealed interface DirectoryRequest extends Request {
 
     /** Nodes only. Raises the epochs of moved mailboxes, and removes deleted ones, where the mailbox id matches. */
     record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryRequest {}
+
+    /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
+    record ReconcileLocations(List<NamedLocation> entries) implements DirectoryRequest {}
 
     /** Removes {@code name} if its shard has lost the mailbox in a forced recovery. Answered with {@code Done} either way. */
     record ReleaseLostName(String name) implements DirectoryRequest {}

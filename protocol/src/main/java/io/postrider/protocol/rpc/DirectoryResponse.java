@@ -9,6 +9,13 @@ public sealed interface DirectoryResponse extends Response {
     /** One result for each requested name, in order. */
     record Locations(List<NameResult> results) implements DirectoryResponse {}
 
+    /**
+     * The current result for each entry's name, in order.
+     *
+     * @param mayLackNames whether a forced recovery of this directory shard may have lost creations
+     */
+    record ReconciledLocations(List<NameResult> results, boolean mayLackNames) implements DirectoryResponse {}
+
     /** A page, possibly empty, and the {@code afterName} of the next one, or null after the last. */
     record Names(
             List<DirectoryRequest.NamedLocation> entries,

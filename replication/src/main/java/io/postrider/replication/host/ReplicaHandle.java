@@ -77,6 +77,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean hasAcceptedDataLoss() {
+        return Memberships.getEpoch(getMembership()) > 0;
+    }
+
+    @Override
     public boolean isDiskFull() {
         return context.store().isDiskFull() || testProposer(Proposer::isQuorumDiskFull);
     }

@@ -66,6 +66,7 @@ class AdmissionTest {
                 new ClusterRequest.GetNodeReport(true),
                 new ClusterRequest.CollectReports(List.of(node), true),
                 new ClusterRequest.RecoverReplica(RecoveryMode.ACCEPT_DATA_LOSS, 1),
+                new ClusterRequest.ProbeReconciliation(),
                 new ClusterRequest.GetControllers(0),
                 new ClusterRequest.PutController("", "allowMove", 0),
                 new ClusterRequest.DrainNodes(List.of(node.id())),
@@ -76,6 +77,7 @@ class AdmissionTest {
         for (Request request : List.of(
                 new ClusterRequest.Join(node, new ProcessInfo(1, "", ""), 0),
                 new ClusterRequest.ReportMembership(new Membership(1, 100, List.of(node), List.of())),
+                new DirectoryRequest.ReconcileLocations(List.of()),
                 new DirectoryRequest.UpdateLocations(List.of(), List.of()))) {
             assertRefused(Role.OPERATOR, DIRECTORY_SHARD, request, ErrorCode.UNAUTHORIZED);
         }

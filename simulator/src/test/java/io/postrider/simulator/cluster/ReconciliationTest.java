@@ -1,0 +1,195 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.value.Values;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What {@code recover --accept-data-loss} does with the mailboxes of replicas that lack the latest entries. */
+class ReconciliationTest {
+    private static final String NAME = "box";
+    private static final int DIRECTORY_SHARD_ID = ShardIds.getDirectoryShard(NAME);
+    private static final String OTHER_NAME = IntStream.range(0, 1000)
+            .mapToObj(index -> "other/" + index)
+            .filter(name -> ShardIds.getDirectoryShard(name) == DIRECTORY_SHARD_ID)
+            .findFirst()
+            .orElseThrow();
+
+    private final ClusterFixture fixture = new ClusterFixture(1, 1, 1);
+    private final int sourceShardId;
+    private final int destinationShardId;
+
+    ReconciliationTest() {
+        fixture.setSeeds(fixture.addSite("site-0", 14).subList(0, 3));
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+        fixture.assertThreeReplicasPerShard();
+        sourceShardId = findIndependentShard(DIRECTORY_SHARD_ID);
+        destinationShardId = findIndependentShard(sourceShardId);
+        createMailbox(NAME, sourceShardId);
+    }
+
+    @Test
+    void copyOfADepartedMailboxIsDiscarded() {
+        loseChanges(() -> moveMailbox(destinationShardId), sourceShardId);
+        assertThat(countMailboxes()).isEqualTo(1);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void copyOfADeletedMailboxIsDiscarded() {
+        createMailbox(OTHER_NAME, sourceShardId);
+        loseChanges(
+                () -> {
+                    fixture.await(fixture.getOperator().deleteMailbox(Selector.of("*"), true));
+                    createMailbox(NAME, destinationShardId);
+                },
+                sourceShardId);
+        assertThat(countMailboxes()).isEqualTo(1);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void onlyRemainingCopyGetsItsNameBackAndKeepsWorking() {
+        fixture.await(fixture.getOperator().createMailbox(OTHER_NAME, getTarget(sourceShardId)));
+        // The timer keeps commits and sends in flight while the epoch rises.
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.FAILOVER) {
+                run.emitEffect(new Effect.SetTimer("poll", 1, true));
+            } else if (run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(new Effect.Send(OTHER_NAME, Values.encode("reading")));
+            }
+        });
+        loseChanges(() -> moveMailbox(destinationShardId), sourceShardId, destinationShardId);
+        assertThat(getShardId()).isEqualTo(sourceShardId);
+        assertThat(countMailboxes()).isEqualTo(2);
+        fixture.runFor(1000);
+        long backlog = fixture.describeMailbox(OTHER_NAME).backlog();
+        fixture.runFor(1000);
+        assertThat(fixture.describeMailbox(OTHER_NAME).backlog()).isGreaterThan(backlog);
+    }
+
+    @Test
+    void copyOfAMailboxThatLeftAndReturnedCanMove() {
+        loseChanges(
+                () -> {
+                    moveMailbox(destinationShardId);
+                    moveMailbox(sourceShardId);
+                },
+                sourceShardId);
+        moveMailbox(destinationShardId);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void latestCopyRemainsIfTheDirectoryAlsoLostTheMove() {
+        loseChanges(() -> moveMailbox(destinationShardId), DIRECTORY_SHARD_ID, sourceShardId);
+        assertThat(countMailboxes()).isEqualTo(1);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void mailboxRemainsIfTheDirectoryLostItsCreation() {
+        loseChanges(() -> createMailbox(OTHER_NAME, sourceShardId), DIRECTORY_SHARD_ID);
+        fixture.waitUntilSettled();
+        loseChanges(() -> {}, sourceShardId);
+        assertThat(fixture.await(fixture.getOperator().listNames("*", 16))).containsExactly(NAME);
+        assertThat(countMailboxes()).isEqualTo(2);
+    }
+
+    /** Recovers each shard from a follower that was down during {@code changes}. */
+    private void loseChanges(Runnable changes, int... shardIds) {
+        fixture.runFor(1000);
+        List<SimulatedMachine> staleMachines =
+                IntStream.of(shardIds).mapToObj(this::getStaleMachine).toList();
+        List<SimulatedMachine> lostMachines = listLostMachines(shardIds);
+        staleMachines.forEach(SimulatedMachine::kill);
+        changes.run();
+        fixture.runFor(1000);
+        lostMachines.forEach(SimulatedMachine::destroy);
+        staleMachines.forEach(SimulatedMachine::start);
+        assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS)))
+                .containsAll(IntStream.of(shardIds).boxed().toList());
+        assertThat(fixture.getStatus().degradedShards()).allMatch(shard -> shard.hasLeader(), "has a leader");
+    }
+
+    /** Returns a data shard that shares no machine with {@code otherId}, and whose recovery with it loses no whole shard. */
+    private int findIndependentShard(int otherId) {
+        Set<Integer> shardIds = fixture.cluster.groupReplicasByShard().keySet();
+        return shardIds.stream()
+                .filter(ShardIds::isDataShard)
+                .filter(candidateId -> IntStream.of(DIRECTORY_SHARD_ID, otherId)
+                        .allMatch(shardId -> Collections.disjoint(
+                                fixture.listReplicaMachines(shardId), fixture.listReplicaMachines(candidateId))))
+                .filter(candidateId -> shardIds.stream()
+                        .map(fixture::listReplicaMachines)
+                        .noneMatch(listLostMachines(candidateId, otherId)::containsAll))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private SimulatedMachine getStaleMachine(int shardId) {
+        return fixture.listReplicaMachines(shardId).stream()
+                .filter(machine -> machine != getLeaderMachine(shardId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<SimulatedMachine> listLostMachines(int... shardIds) {
+        return IntStream.of(shardIds)
+                .boxed()
+                .flatMap(shardId -> fixture.listReplicaMachines(shardId).stream()
+                        .filter(machine -> machine != getStaleMachine(shardId)))
+                .toList();
+    }
+
+    private void createMailbox(String name, int shardId) {
+        fixture.await(fixture.getOperator()
+                .createMailbox(new MailboxSpec(
+                        name, getTarget(shardId), List.of(HandlerRuntime.defineGroup("check", "version 1")), null)));
+    }
+
+    private void moveMailbox(int shardId) {
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), getTarget(shardId)));
+    }
+
+    /** A new client has no cached location. */
+    private int getShardId() {
+        ClusterClient client = fixture.cluster.addClient(Role.OPERATOR).operations();
+        return fixture.await(client.describeMailbox(NAME))
+                .orElseThrow()
+                .description()
+                .location()
+                .shardId();
+    }
+
+    private long countMailboxes() {
+        return fixture.getStatus().reports().stream()
+                .mapToLong(ShardReport::mailboxCount)
+                .sum();
+    }
+
+    private Target getTarget(int shardId) {
+        return Target.ofMachine(getLeaderMachine(shardId).getName());
+    }
+
+    private SimulatedMachine getLeaderMachine(int shardId) {
+        return fixture.cluster.findLeader(shardId).getNode().getMachine();
+    }
+}
