@@ -31,7 +31,6 @@ public final class ScriptRuntime implements AutoCloseable {
 
     /** Returns the engine of one event loop, whose handlers see {@code node} as {@code ctx.location}. */
     public HandlerEngine createHandlerEngine(EventLoop loop, NodeInfo node) {
-
         return engines.createHandlerEngine(loop::execute, node);
     }
 

@@ -104,17 +104,7 @@ final class CreationAdmission {
                 request.controller(),
                 () -> Map.of("mailbox", name, "location", PolicyService.describeLocation(owner))));
         for (GroupSpec group : request.groups()) {
-            checks.add(new PolicyService.Check(
-                    "allowAttach",
-                    owner.site(),
-                    request.controller(),
-                    () -> Map.of(
-                            "mailbox",
-                            name,
-                            "group",
-                            group.name(),
-                            "location",
-                            PolicyService.describeLocation(owner))));
+            checks.add(PolicyService.Check.createForAttach(name, request.controller(), owner, group.name()));
         }
     }
 

@@ -2,7 +2,6 @@ package io.postrider.core.directory;
 
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
-import io.postrider.core.policy.RecentRefusals;
 import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -20,17 +19,11 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Role;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a partition of the directory, which maps mailbox names to locations. */
@@ -45,17 +38,12 @@ public final class DirectoryShard implements ShardService {
     private final ShardContext context;
     private final CreationAdmission admission;
 
-    /** By token, the responders of the creations of this term that are being checked or logged, and of their copies. */
-    private final Map<Long, Set<Consumer<Response>>> pendingCreations = new HashMap<>();
-
-    private final RecentRefusals<CreationKey> refusals = new RecentRefusals<>();
-
     private final Map<String, Cancellable> lossQueries = new LinkedHashMap<>();
     private DirectoryState state;
     private @Nullable ReplicatedLog log;
 
     /** Non-null exactly while this replica leads. */
-    private @Nullable Installer installer;
+    private @Nullable CreationServer creations;
 
     private int generationWaiterCount;
 
@@ -171,97 +159,18 @@ public final class DirectoryShard implements ShardService {
         });
     }
 
-    private record CreationKey(long token, String name) {}
-
-    /** A client takes a refusal as final, so all copies of a request get the verdict of the first. */
     private void createMailboxes(DirectoryRequest.Create request, Consumer<Response> responder) {
+        CreationServer server = Objects.requireNonNull(creations);
         Failure refusal = checkNames(request.mailboxes().stream()
                 .map(DirectoryRequest.NewMailbox::name)
                 .toList());
         if (refusal != null) {
             responder.accept(refusal);
-            return;
-        }
-        Set<Consumer<Response>> responders = pendingCreations.get(request.token());
-        if (responders != null) {
-            responders.add(responder);
-            return;
-        }
-        if (getLog().getPendingBytes() > MAX_PENDING_BYTES) {
+        } else if (getLog().getPendingBytes() > MAX_PENDING_BYTES && !server.isPending(request)) {
             responder.accept(createOverloadFailure());
-            return;
-        }
-        pendingCreations.put(request.token(), new LinkedHashSet<>(List.of(responder)));
-        Installer termInstaller = Objects.requireNonNull(installer);
-        long token = computeToken(request, _ -> true);
-        if (state.hasToken(token)) {
-            getLog().confirmLeadership(() -> respondToCreate(request, _ -> null));
-        } else if (getLog().isDiskFull()) {
-            Failure failure =
-                    new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full");
-            getLog().confirmLeadership(() -> respondToCreate(request, _ -> failure));
         } else {
-            admission.checkRequest(request, failures -> {
-                if (installer == termInstaller) {
-                    reserveNames(request, token, failures);
-                }
-            });
+            server.createMailboxes(request, responder);
         }
-    }
-
-    /** {@code fullToken} is the token if all names are admitted. */
-    private void reserveNames(DirectoryRequest.Create request, long fullToken, @Nullable Failure[] failures) {
-        List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
-        for (int index = 0; index < failures.length; index++) {
-            DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
-            if (failures[index] == null) {
-                failures[index] = refusals.findRefusal(new CreationKey(request.token(), mailbox.name()));
-            }
-            if (failures[index] == null) {
-                failures[index] = Objects.requireNonNull(installer).checkCapacity(mailbox.shardId());
-            }
-            if (failures[index] == null) {
-                admitted.add(mailbox);
-            }
-        }
-        Runnable respond = () -> respondToCreate(request, index -> failures[index]);
-        if (admitted.isEmpty()) {
-            getLog().confirmLeadership(respond);
-        } else {
-            long token = admitted.size() == failures.length
-                    ? fullToken
-                    : computeToken(request, index -> failures[index] == null);
-            proposeCommand(
-                    new DirectoryCommand.ReserveNames(token, admitted, request.groups(), request.controller()),
-                    respond);
-        }
-    }
-
-    /** A name that exists gets its location instead of its failure. */
-    private void respondToCreate(DirectoryRequest.Create request, IntFunction<@Nullable Failure> failureByIndex) {
-        Set<Consumer<Response>> responders = Objects.requireNonNull(pendingCreations.remove(request.token()));
-        List<NameResult> results = new ArrayList<>(request.mailboxes().size());
-        for (DirectoryRequest.NewMailbox mailbox : request.mailboxes()) {
-            MailboxLocation location = state.getNames().getLocation(mailbox.name());
-            Failure failure = location == null ? failureByIndex.apply(results.size()) : null;
-            if (failure != null) {
-                refusals.addRefusal(new CreationKey(request.token(), mailbox.name()), failure);
-            }
-            results.add(new NameResult(location, failure));
-        }
-        Objects.requireNonNull(installer)
-                .respondWhenInstalled(results, response -> responders.forEach(responder -> responder.accept(response)));
-    }
-
-    /** A retry for which the controllers admit other names is not a duplicate. */
-    private static long computeToken(DirectoryRequest.Create request, IntPredicate isAdmitted) {
-        long token = request.token();
-        for (int index = 0; index < request.mailboxes().size(); index++) {
-            if (isAdmitted.test(index)) {
-                token = token * 0x9e3779b97f4a7c15L + index + 1;
-            }
-        }
-        return token;
     }
 
     private @Nullable Failure checkNames(List<String> names) {
@@ -303,17 +212,16 @@ public final class DirectoryShard implements ShardService {
     @Override
     public void onLeadershipAcquired(long term) {
         generationWaiterCount = 0;
-        installer = new Installer(context, state, this::proposeCommand);
-        installer.start();
+        creations = new CreationServer(context, state, getLog(), admission, this::proposeCommand);
+        creations.start();
     }
 
     @Override
     public void onLeadershipLost() {
         lossQueries.values().forEach(Cancellable::cancel);
         lossQueries.clear();
-        pendingCreations.clear();
-        Objects.requireNonNull(installer).stop();
-        installer = null;
+        Objects.requireNonNull(creations).stop();
+        creations = null;
     }
 
     @Override

@@ -47,7 +47,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
-        if (attachment instanceof Leadership.Proposal proposal) {
+        if (attachment instanceof EntryBuffer.Proposal proposal) {
             applier.applyEntry(proposal.entry(), term, proposal.callbacks());
         } else {
             applier.applyEntry(LogEntry.CODEC.decode(entry), term, List.of());

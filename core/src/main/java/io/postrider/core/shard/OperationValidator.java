@@ -15,8 +15,6 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the role and arguments of an operation, and builds the controller checks that it needs. */
@@ -57,24 +55,14 @@ final class OperationValidator {
 
     static List<PolicyService.Check> createChecks(Operation operation, Mailbox mailbox, NodeInfo node) {
         if (operation instanceof Operation.OpenChannel open) {
-            return List.of(createCheck(
-                    "allowSender", mailbox, node, "sender", open.sender().name()));
+            return List.of(PolicyService.Check.createForSender(
+                    mailbox.name, mailbox.controller, node, open.sender().name()));
         }
         List<PolicyService.Check> checks = new ArrayList<>();
         for (GroupSpec group : getGroups(operation)) {
-            checks.add(createCheck("allowAttach", mailbox, node, "group", group.name()));
+            checks.add(PolicyService.Check.createForAttach(mailbox.name, mailbox.controller, node, group.name()));
         }
         return checks;
-    }
-
-    private static PolicyService.Check createCheck(
-            String hook, Mailbox mailbox, NodeInfo node, String key, String value) {
-        return new PolicyService.Check(
-                hook,
-                node.site(),
-                mailbox.controller,
-                () -> new TreeMap<>(
-                        Map.of("mailbox", mailbox.name, key, value, "location", PolicyService.describeLocation(node))));
     }
 
     private static @Nullable Failure validateSender(SenderIdentity sender, RequestValidator validator) {

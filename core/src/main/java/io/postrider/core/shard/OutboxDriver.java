@@ -8,8 +8,6 @@ import io.postrider.core.mailbox.Route;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.routing.CancellableSlot;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
@@ -18,21 +16,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Delivers committed effects: starts a sender for each route with entries, and runs control effects one at a time. */
+/** Delivers committed effects: starts a sender for each route with entries, and starts control effects one at a time. */
 final class OutboxDriver {
     private static final int CONFIRMATION_DELAY_MS = 10;
-    /** Each control effect owns this many consecutive request ids. */
-    private static final int MAX_MOVE_ATTEMPTS = 4;
-
     private static final int MIN_PROBED_ROUTE_COUNT = 16;
 
     /** With this many probes for each new route, most routes lead to mailboxes that exist. */
     private static final int PROBES_PER_NEW_ROUTE = 2;
 
     private final Leadership leadership;
+    private final ControlEffectRunner controlEffects;
     private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<ChannelOpening> earlyOpenings = new Long2ObjectOpenHashMap<>();
     private final List<RouteSender> unconfirmedSenders = new ArrayList<>();
@@ -50,6 +45,7 @@ final class OutboxDriver {
 
     OutboxDriver(Leadership leadership) {
         this.leadership = leadership;
+        controlEffects = new ControlEffectRunner(leadership);
         confirmation = new DeferredTask(leadership, CONFIRMATION_DELAY_MS, this::proposeConfirmations);
         leadership.beforeUnpacedEntry = this::proposeConfirmations;
     }
@@ -114,10 +110,10 @@ final class OutboxDriver {
         long sequence = outbox.getControlSequence();
         if (control != null && progress.startedSequence != sequence) {
             progress.startedSequence = sequence;
-            progress.call = leadership.track(complete -> runControl(
+            progress.call = leadership.track(complete -> controlEffects.runEffect(
                     mailbox,
                     control.effect(),
-                    new RequestId(-mailbox.id, sequence * MAX_MOVE_ATTEMPTS),
+                    sequence,
                     failure -> complete.accept(() -> leadership.propose(
                             new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure)))));
         } else if (!outbox.hasControls()) {
@@ -163,87 +159,6 @@ final class OutboxDriver {
 
     private ControlProgress getProgress(Mailbox mailbox) {
         return controlProgress.computeIfAbsent(mailbox.id, _ -> new ControlProgress());
-    }
-
-    private Cancellable runControl(
-            Mailbox source, Effect effect, RequestId requestId, Consumer<@Nullable Failure> callback) {
-        ClusterAccess cluster = leadership.context.cluster();
-        ClusterAccess.OperationCallback onResult =
-                (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
-        return switch (effect) {
-            case Effect.MoveMailbox move -> attemptMove(move, requestId, new CancellableSlot(), callback);
-            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
-            case Effect.AttachGroups attach ->
-                executeOnBoundTarget(
-                        source, attach.mailbox(), requestId, new Operation.AttachGroups(attach.groups()), onResult);
-            case Effect.DetachGroup detach ->
-                executeOnBoundTarget(
-                        source,
-                        detach.mailbox(),
-                        requestId,
-                        new Operation.DetachGroup(detach.group(), detach.force(), false),
-                        onResult);
-            case Effect.DeleteMailbox delete -> {
-                // A mailbox cannot await its own deletion, which waits for its outbox.
-                Operation operation =
-                        new Operation.Delete(delete.force(), !delete.mailbox().equals(source.name));
-                DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
-                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), RequestId.NONE, operation, wait));
-                yield wait.call;
-            }
-            default -> throw new IllegalArgumentException("not a control effect: " + effect);
-        };
-    }
-
-    /**
-     * Chooses a destination again after an aborted move. Attempts are not replicated: a new leader starts with the first,
-     * which is answered with its recorded result, or with {@code CANCELLED} if a later attempt has superseded it.
-     */
-    private Cancellable attemptMove(
-            Effect.MoveMailbox move, RequestId requestId, CancellableSlot slot, Consumer<@Nullable Failure> callback) {
-        RequestId nextId = new RequestId(requestId.sessionId(), requestId.sequence() + 1);
-        slot.setStep(leadership.context.cluster().moveMailbox(move.mailbox(), move.target(), requestId, (_, result) -> {
-            Failure failure = result instanceof Failure refusal ? refusal : null;
-            if (failure != null
-                    && (failure.code() == ErrorCode.MOVE_ABORTED || failure.code() == ErrorCode.CANCELLED)
-                    && nextId.sequence() % MAX_MOVE_ATTEMPTS != 0) {
-                attemptMove(move, nextId, slot, callback);
-            } else {
-                callback.accept(failure);
-            }
-        }));
-        return slot;
-    }
-
-    /** Commits the target's id first, so that a retry cannot act on a later mailbox of the same name. */
-    private Cancellable executeOnBoundTarget(
-            Mailbox source,
-            String target,
-            RequestId requestId,
-            Operation operation,
-            ClusterAccess.OperationCallback onResult) {
-        ClusterAccess cluster = leadership.context.cluster();
-        Outbox outbox = source.getOrCreateOutbox();
-        long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
-        if (boundId != 0) {
-            return cluster.execute(target, boundId, requestId, operation, onResult);
-        }
-        Cancellable[] step = new Cancellable[1];
-        step[0] = cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
-            if (result instanceof Failure) {
-                onResult.onResult(targetId, result);
-                return;
-            }
-            Runnable onBound = () -> step[0] = cluster.execute(target, targetId, requestId, operation, onResult);
-            step[0] = leadership.track(complete -> {
-                leadership.propose(
-                        new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),
-                        0,
-                        _ -> complete.accept(onBound));
-                return Cancellable.NONE;
-            });
-        });
-        return () -> step[0].cancel();
     }
 
     private void startSender(Mailbox mailbox, Route route, boolean inherited) {

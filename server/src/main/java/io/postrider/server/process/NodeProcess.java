@@ -81,7 +81,6 @@ final class NodeProcess implements NodeMonitor {
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 settings);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
-
         List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
         runtime.start(failureHandler::accept);

@@ -18,9 +18,9 @@ class PlantedBugTest {
                     "class ShardCounters {",
                     "class ShardCounters { final java.util.List<io.postrider.protocol.codec.Slice> earlierCommits = new java.util.ArrayList<>();"),
             new Patch(
-                    "core.shard.Leadership",
-                    "log.propose(",
-                    "if (proposals.get(index).entry().commands().getFirst() instanceof Command.Commit) counters.earlierCommits.add(writer.toSlice()); log.propose("),
+                    "core.shard.EntryBuffer",
+                    "leadership.log.propose(",
+                    "if (proposals.get(index).entry().commands().getFirst() instanceof Command.Commit) leadership.counters.earlierCommits.add(writer.toSlice()); leadership.log.propose("),
             new Patch(
                     "core.shard.Leadership",
                     "this.counters = counters;",
