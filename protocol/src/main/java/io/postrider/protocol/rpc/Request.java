@@ -4,6 +4,10 @@ package io.postrider.protocol.rpc;
 public sealed interface Request permits DataRequest, DirectoryRequest, ClusterRequest {
     /** Returns whether release 0.2.0 lacks this request. Its nodes then close the connection. */
     default boolean needsUpgradedNode() {
-        return this instanceof DirectoryRequest.ReleaseLostName || this instanceof DataRequest.QueryMailbox;
+        return this instanceof DirectoryRequest.ReleaseLostName
+                || this instanceof DirectoryRequest.ReconcileLocations
+                || this instanceof DataRequest.QueryMailbox
+                || this instanceof DataRequest.Reconcile
+                || this instanceof ClusterRequest.ProbeReconciliation;
     }
 }
