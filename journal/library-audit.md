@@ -50,10 +50,40 @@ directory that is renamed back would find its own old watermark, and count as cu
 The first test of the timer limit passed without the fix, because the simulated log was faster than the handler. It now delays
 replication by 25 ms.
 
+## Fourth reading
+
+A model that had written none of them read the changes from `2e2546d` to `b7b03c0`, and the adapters against library sources.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A heap shortage refused the retransmission of an attach whose controllers were running. The original was then applied. | A copy waits for the verdict of the first. | `RefusalRetryTest` |
+| The reverse, also for a create: the shortage ended between a refusal and a copy. | A leader remembers 4,096 refusals. | The same |
+| A former leader's refusal reached the client after the new leader had applied the call. | The client accepts only the answer of the node to which it sent last. | The same |
+| A controller that refused a create after over 1.5 s caused a `TIMEOUT`. The third reading's fix answered each copy with `UNAVAILABLE`, so the client never saw the refusal. | A copy shares the response. | The same |
+| A 0.2.0 node closes its connection on `ReleaseLostName` or `QueryMailbox`, and the caller repeated them without end. | They fail at the first disconnect. | `ClusterClientTest`, with a model of the old node |
+
+Logging refusals would be exact, but 0.2.0 followers cannot decode a new command. Reporting every refusal of a retransmitted
+call as `unknown` would do that to each slow veto.
+
+| Source | Read | Result |
+|---|---|---|
+| Netty 4.2.21 | `SingleThreadIoEventLoop`, registration in `AbstractChannel`, `HttpServerCodec` | The loop's overrides hold: it blocks only if `hasTasks` is false. The codec limits pipelining to 128 requests, which the manual now says. |
+| Netty 4.2.20 | `runAllTasks`, scheduling, removal of a `ByteToMessageDecoder` | As assumed |
+| Netty 4.2.7 | Writes, failures and close in `SslHandler`; the epoll loop, registration and socket options | As assumed. The repository had no sources of these modules for 4.2.20 or 4.2.21. |
+| Truffle 25.0.3 | `Context.enter`, `close` and `interrupt`, thread-local actions, the resource cache | As assumed. A late action on a closed or left context does nothing. |
+| JDK 25 | Positional reads and writes in `FileChannelImpl`, and the alignment checks of direct I/O | As assumed |
+
+The downcalls to `madvise` and `setpriority`, and the use of GraalJS's object classes, were not compared with sources.
+
+`duplicates` reported only interface methods, field lists and option declarations. `SendChannel` and `ShardReplica`, the largest
+files, were not split: the first is one state machine whose fields are prefetched together, and the second only connects parts.
+
 ## Left as it is
 
-- A refusal can still overtake an attach whose controllers are running, if a controller changes or the heap fills just then
-  and the request is retransmitted within that time.
+- A copy of a refused create or attach is checked anew by a later leader. It must stay in the network across a move or a change of leader.
+- `RunMonitor` ends a run with a release store and then reads the stop request, which the processor may reorder. A Java run that
+  ends within nanoseconds of its stop can leave the interrupt to the next run, which may fail and is retried. This was not
+  observed. A fence would cost every run.
 - An HTTP client that shuts down its output before the response gets none. Netty closes the channel at the end of input.
 - A client that closes while it is still dialling does not return that connection's queued buffers to the pool.
 - A delete without `force` does not wait for subscriptions. The manual said that it waits for accepted messages; it now says
