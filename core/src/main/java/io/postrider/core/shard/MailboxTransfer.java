@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams a mailbox to its reservation: all of it at first, and in each later round what has changed. */
 final class MailboxTransfer {
+    /** Fits TCP's initial window. A larger mailbox gets a round, which widens the window before the pause. */
+    static final int INITIAL_WINDOW_BYTES = 12 << 10;
+
     private static final int MAX_CHUNKS_IN_FLIGHT = 6;
     private static final long RETRY_DELAY_MS = 100;
     private static final long MAX_PRE_COPIED_OUTBOX_BYTES = 2 << 20;
@@ -34,6 +37,7 @@ final class MailboxTransfer {
     private @Nullable Consumer<Failure> onRefused;
     private int nextChunkIndex;
     private long copiedOffset;
+    private long copiedOutboxBytes;
     private long roundEndOffset;
     private boolean hasUnsentData;
     private long lastProgressMs;
@@ -76,12 +80,19 @@ final class MailboxTransfer {
                 + inbox.getByteCount() * eventCount / Math.max(1, inbox.getNextOffset() - inbox.getFirstOffset());
     }
 
+    /** Returns whether the outbox has outgrown the TCP window that the rounds so far have opened for it. */
+    boolean hasOutboxOutgrownWindow() {
+        long outboxBytes = mailbox.getUndeliveredBytes();
+        return outboxBytes > INITIAL_WINDOW_BYTES + 2 * copiedOutboxBytes && outboxBytes <= MAX_PRE_COPIED_OUTBOX_BYTES;
+    }
+
     /** Copies the current state of the mailbox, which keeps serving. */
     void copyRound(Runnable onCopied, Consumer<Failure> onFailure) {
         MailboxWriter writer = captureChanges();
-        if (nextChunkIndex == 0 && mailbox.getUndeliveredBytes() <= MAX_PRE_COPIED_OUTBOX_BYTES) {
+        if (hasOutboxOutgrownWindow()) {
             // The remainder replaces this copy, which only widens the connection's TCP window to fit it.
             writer.writeOutbox(mailbox);
+            copiedOutboxBytes = mailbox.getUndeliveredBytes();
         }
         onRefused = onFailure;
         startRound(onCopied);

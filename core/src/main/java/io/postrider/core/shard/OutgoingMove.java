@@ -31,8 +31,6 @@ final class OutgoingMove {
     private static final long MAX_HANDLER_WAIT_MS = 2000;
     private static final int ROUNDS_BEFORE_THROTTLING = 6;
     private static final int MAX_ROUNDS = 10;
-    /** Fits TCP's initial window. A larger mailbox gets a round, which widens the window before the pause. */
-    private static final int MAX_BYTES_WITHOUT_ROUND = 12 << 10;
 
     /** A round that takes this long indicates a slow link, on which the remainder would lengthen the pause. */
     private static final long SLOW_ROUND_MS = 50;
@@ -129,17 +127,16 @@ final class OutgoingMove {
         }
         int chunkBytes = leadership.context.settings().chunkBytes();
         boolean isRemainderSmall = transfer.estimateRemainingBytes()
-                <= (roundCount == 0 ? Math.min(chunkBytes, MAX_BYTES_WITHOUT_ROUND) : 4L * chunkBytes);
-        if (!isRemainderSmall && roundCount < MAX_ROUNDS) {
+                <= (roundCount == 0 ? Math.min(chunkBytes, MailboxTransfer.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
+        boolean isLinkSlow = roundCount > 0 && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
+        if ((!isRemainderSmall || (isLinkSlow && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING || isSourceOverloaded()) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
         } else if (haveRunningHandlersCommitted()) {
-            if (roundCount > 0
-                    && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS
-                    && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
+            if (isLinkSlow && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
                 startDraining();
             } else {
                 proposeDeparture();
@@ -173,7 +170,7 @@ final class OutgoingMove {
     }
 
     private void departIfDrained() {
-        if (areAppendsApplied && mailbox.inbox.getByteCount() <= MAX_BYTES_WITHOUT_ROUND / 2) {
+        if (areAppendsApplied && mailbox.inbox.getByteCount() <= MailboxTransfer.INITIAL_WINDOW_BYTES / 2) {
             proposeDeparture();
             return;
         }
