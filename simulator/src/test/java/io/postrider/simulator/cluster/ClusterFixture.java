@@ -130,9 +130,10 @@ final class ClusterFixture {
                             .allMatch(node -> !node.isRunning() || listed.contains(node.getInfo()))) {
                 return status;
             }
-            assertThat(cluster.getScheduler().getNowMs())
-                    .as("settled: %s, reasons: %s", status.settled(), status.reasons())
-                    .isLessThan(deadlineMs);
+            if (cluster.getScheduler().getNowMs() >= deadlineMs) {
+                // ScaleRun and ReconnectRun also run without AssertJ on the class path.
+                throw new AssertionError("settled: " + status.settled() + ", reasons: " + status.reasons());
+            }
         }
     }
 

@@ -19,7 +19,7 @@ final class ProcessingDelay implements SimulatedNetwork.FrameFilter {
 
     private final Scheduler scheduler;
     private final Map<Endpoint, Long> busyUntilMicros = new HashMap<>();
-    private final Set<List<Long>> connections = new HashSet<>();
+    private final Set<Set<Endpoint>> connections = new HashSet<>();
 
     ProcessingDelay(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -27,10 +27,7 @@ final class ProcessingDelay implements SimulatedNetwork.FrameFilter {
 
     @Override
     public boolean acceptFrame(Endpoint source, Endpoint destination, FrameType type, Slice frame, Runnable delivery) {
-        long sourceId = source.getNodeId();
-        long destinationId = destination.getNodeId();
-        boolean isNewConnection =
-                connections.add(List.of(Math.min(sourceId, destinationId), Math.max(sourceId, destinationId)));
+        boolean isNewConnection = connections.add(Set.copyOf(List.of(source, destination)));
         long costMicros =
                 FRAME_MICROS + frame.length() / BYTES_PER_MICROSECOND + (isNewConnection ? HANDSHAKE_MICROS : 0);
         addWork(source, costMicros);
