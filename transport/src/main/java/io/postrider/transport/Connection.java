@@ -48,7 +48,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         }
     });
     private final Cancellable handshakeTimeout;
+    private final TlsRecordSizer recordSizer = new TlsRecordSizer();
     private @Nullable Channel channel;
+    private @Nullable SslHandler tlsHandler;
     private @Nullable RemotePeer authenticatedPeer;
     private int maxFrameBytes = MAX_HANDSHAKE_BYTES;
     private int idleSweepCount;
@@ -76,9 +78,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         channel = newChannel;
         newChannel.closeFuture().addListener(_ -> close());
         if (tls != null) {
-            SslHandler handler = tls.newHandler(newChannel.alloc());
-            handler.setHandshakeTimeoutMillis(0);
-            newChannel.pipeline().addLast(handler);
+            tlsHandler = tls.newHandler(newChannel.alloc());
+            tlsHandler.setHandshakeTimeoutMillis(0);
+            newChannel.pipeline().addLast(tlsHandler);
         }
         newChannel.pipeline().addLast(this);
         if (closed) {
@@ -135,6 +137,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (channel != null && !closed) {
             idleSweepCount = 0;
             boolean hasFragments = queueFragments();
+            if (tlsHandler != null) {
+                tlsHandler.setWrapDataSize(recordSizer.chooseRecordBytes(queue.getBufferedBytes(), loop.getNanoTime()));
+            }
             loop.getTransport().getStatistics().sentBytes().add(queue.flushTo(channel));
             if (hasFragments) {
                 // The empty write completes after the fragments. The task lets the loop read before it writes more.

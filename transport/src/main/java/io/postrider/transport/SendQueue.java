@@ -21,6 +21,11 @@ final class SendQueue {
         return bufferedBytes + writingBytes;
     }
 
+    /** Returns the size of the next flush. */
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
     static int sumLengths(Slice[] parts) {
         int length = 0;
         for (Slice part : parts) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardSender {
     static final int FULL_BATCH_BYTES = 256 << 10;
     private static final int MAX_RUN_BYTES = 64 << 10;
-    private static final int INITIAL_BATCH_BYTES = 12 << 10;
+    /** With its headers and the TLS records that enclose it, such a batch fits TCP's initial window. */
+    private static final int INITIAL_BATCH_BYTES = 10 << 10;
     /** TCP's least retransmission timeout, after which an idle connection starts slowly again. */
     private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -80,7 +81,7 @@ final class ShardSender {
     /** Connects ahead of a mailbox's arrival. Batches start small, so that the first ones fit the window of an idle connection. */
     void prepareForArrival() {
         context.shards.connectToShard(shardId);
-        if (lastMessageCount == 0 || context.loop.getNanoTime() - lastBatchAtNs > IDLE_NS) {
+        if (isIdle()) {
             fullBatchBytes = INITIAL_BATCH_BYTES;
         }
     }
@@ -102,6 +103,10 @@ final class ShardSender {
             }
         }
         waiting.forEach(SendChannel::verifyLocation);
+    }
+
+    private boolean isIdle() {
+        return lastMessageCount == 0 || context.loop.getNanoTime() - lastBatchAtNs > IDLE_NS;
     }
 
     private void scheduleFlush() {
@@ -163,16 +168,19 @@ final class ShardSender {
         ByteWriter writer = context.resetBatchWriter();
         AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
         int messageCount = 0;
-        for (int index = 0; !readyChannels.isEmpty() && writer.getSize() < fullBatchBytes; index++) {
+        // The shard can answer a short first batch while the rest waits for the window to grow.
+        boolean isFirstBatch = isIdle();
+        int targetBytes = isFirstBatch ? INITIAL_BATCH_BYTES : fullBatchBytes;
+        for (int index = 0; !readyChannels.isEmpty() && writer.getSize() < targetBytes; index++) {
             if (index % SendContext.PREFETCH_COUNT == 0) {
                 prefetchChannels();
             }
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
-                messageCount += channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, fullBatchBytes));
+                messageCount += channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
             }
         }
-        urgent = false;
+        urgent = isFirstBatch && !readyChannels.isEmpty();
         if (readyChannels.isEmpty()) {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());

@@ -1,0 +1,28 @@
+package io.postrider.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the size of one connection's TLS records. A receiver decrypts only whole records, and a full one exceeds TCP's
+ * initial window, so it would delay the first frames after an idle period by a round trip. See journal/wan-moves.md.
+ */
+final class TlsRecordSizer {
+    static final int SMALL_RECORD_BYTES = 4 << 10;
+    static final int FULL_RECORD_BYTES = 16 << 10;
+
+    /** TCP's least retransmission timeout, after which an idle connection starts slowly again. */
+    private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long SLOW_START_BYTES = 32 << 10;
+
+    private long lastWriteAtNs;
+    private long bytesSinceIdle;
+
+    /** Returns the record size for a write of {@code byteCount} bytes, and counts them. */
+    int chooseRecordBytes(long byteCount, long nowNs) {
+        long precedingBytes = nowNs - lastWriteAtNs > IDLE_NS ? 0 : bytesSinceIdle;
+        lastWriteAtNs = nowNs;
+        bytesSinceIdle = precedingBytes + byteCount;
+        return precedingBytes < SLOW_START_BYTES ? SMALL_RECORD_BYTES : FULL_RECORD_BYTES;
+    }
+}
