@@ -25,6 +25,7 @@ final class MoveDriver {
     final Set<Long> arrivingMailboxIds = new HashSet<>();
 
     final HandlerScheduler scheduler;
+    final OutboxDriver outboxes;
     final HeldAppendQueue heldAppends;
 
     private final Leadership leadership;
@@ -32,9 +33,10 @@ final class MoveDriver {
     private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
 
-    MoveDriver(Leadership leadership, HandlerScheduler scheduler, CleanupDriver cleanup) {
+    MoveDriver(Leadership leadership, HandlerScheduler scheduler, OutboxDriver outboxes, CleanupDriver cleanup) {
         this.leadership = leadership;
         this.scheduler = scheduler;
+        this.outboxes = outboxes;
         this.cleanup = cleanup;
         heldAppends = new HeldAppendQueue(leadership);
     }

@@ -152,7 +152,7 @@ final class OutboxDriver {
                 });
     }
 
-    private void proposeConfirmations() {
+    void proposeConfirmations() {
         unconfirmedSenders.forEach(RouteSender::proposeConfirmation);
         unconfirmedSenders.clear();
     }

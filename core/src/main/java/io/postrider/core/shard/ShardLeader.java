@@ -42,7 +42,7 @@ final class ShardLeader implements ShardListener {
         timers = new TimerDriver(leadership);
         cleanup = new CleanupDriver(leadership);
         sweeps = new SweepDriver(leadership);
-        moves = new MoveDriver(leadership, scheduler, cleanup);
+        moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
         arrivals = new ArrivalServer(leadership, moves);
         reporter = new ShardReporter(leadership, moves);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
