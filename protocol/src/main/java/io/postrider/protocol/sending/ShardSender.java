@@ -177,7 +177,8 @@ final class ShardSender {
             }
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
-                messageCount += channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
+                messageCount +=
+                        channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
             }
         }
         urgent = isFirstBatch && !readyChannels.isEmpty();

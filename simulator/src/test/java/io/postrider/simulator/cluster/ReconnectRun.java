@@ -143,15 +143,17 @@ final class ReconnectRun {
     }
 
     private void waitUntilAcknowledged(List<DeviceStream> streams) {
-        cluster.waitUntilNoProblem(() -> streams.stream().allMatch(stream -> stream.acknowledgedCount == stream.sentCount)
-                ? null
-                : Map.entry(Property.LIVENESS, "a stream has unacknowledged messages"));
+        cluster.waitUntilNoProblem(
+                () -> streams.stream().allMatch(stream -> stream.acknowledgedCount == stream.sentCount)
+                        ? null
+                        : Map.entry(Property.LIVENESS, "a stream has unacknowledged messages"));
     }
 
     private long sumDataShardTerms() {
         return cluster.groupReplicasByShard().entrySet().stream()
                 .filter(shard -> ShardIds.isDataShard(shard.getKey()))
-                .mapToLong(shard -> shard.getValue().getFirst().getReplica().getStatus().term())
+                .mapToLong(shard ->
+                        shard.getValue().getFirst().getReplica().getStatus().term())
                 .sum();
     }
 }
