@@ -36,10 +36,6 @@ final class OutgoingMove {
     private static final long SLOW_ROUND_MS = 50;
 
     private static final long MAX_DRAIN_MS = 50;
-    /** Enough for nearby mailboxes to acknowledge the last sends. */
-    private static final long OUTBOX_DRAIN_MS = 10;
-
-    private static final long NEGLIGIBLE_BYTES = MailboxTransfer.INITIAL_WINDOW_BYTES / 2;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
     private static final long MIN_OVERLOAD_BACKLOG_BYTES = 2 << 20;
     private static final long MAX_THROTTLED_COPY_BYTES = 32 << 20;
@@ -62,7 +58,6 @@ final class OutgoingMove {
     private int roundCount;
     private long roundStartMs;
     private boolean areAppendsApplied;
-    private boolean isInboxDrained;
     private @Nullable Cancellable drainTimer;
 
     /** The progress of the move. */
@@ -175,26 +170,18 @@ final class OutgoingMove {
     }
 
     private void departIfDrained() {
-        if (isInboxDrained) {
+        if (areAppendsApplied && mailbox.inbox.getByteCount() <= MailboxTransfer.INITIAL_WINDOW_BYTES / 2) {
+            proposeDeparture();
             return;
         }
-        isInboxDrained = areAppendsApplied && mailbox.inbox.getByteCount() <= NEGLIGIBLE_BYTES;
-        if (!isInboxDrained) {
-            for (Group group : mailbox.groups) {
-                driver.scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
-            }
-        } else if (mailbox.getOutboxBytes() <= NEGLIGIBLE_BYTES) {
-            proposeDeparture();
-        } else {
-            // The destination repeats unconfirmed sends over the slow link before it can deliver a new one.
-            Objects.requireNonNull(drainTimer).cancel();
-            drainTimer = leadership.schedule(OUTBOX_DRAIN_MS, this::proposeDeparture);
+        for (Group group : mailbox.groups) {
+            driver.scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
         }
     }
 
     private void proposeDeparture() {
         phase = Phase.DEPARTING;
-        // Acknowledged sends then stay out of the remainder.
+        // The destination would repeat unconfirmed sends before it could deliver a new one.
         driver.outboxes.proposeConfirmations();
         leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId));
         stopDraining();
