@@ -40,6 +40,16 @@ segment space that a shard pins, not only its own bytes.
   recycled, and the next start found the log damaged. The bug was in two releases; a change of timing made one of the 200 seeds
   reach it. The replay now ignores an incomplete copy (`TornRelocationTest`). Ignoring every incomplete batch would be simpler,
   but existing checkpoints count the entries of such batches.
+- The random fault test rarely reaches that bug: it has two shards, relocates only at the compactor's threshold, and lets
+  peers repair a damaged log. `StoreCrashRun` tests one store against a model. Of its 200 seeds, 10 fail without that fix, 10
+  without its rule for copies, and 2 without its rule for a replaced log. They also fail if segments or snapshots are released
+  before the state is durable, or without the directory fsync for a new segment or snapshot, or the files' fsync at start-up.
+  They do not notice the removal of the directory fsync at start-up, or the reuse of an open snapshot file (`SnapshotFilePoolTest`).
+- `StoreCrashRun` found one more bug, in 115 of 5,000 seeds. A queued read of an entry could outlast the entry's relocation and the
+  reuse of its old segment, and then reported an intact log as damaged. With that fix, 500,000 seeds passed.
+- In 60,000 seeds whose first restarts used the replay of commit `2e2546d`, the present code read every disk that the old replay
+  could read. In 706 the old replay had already lost entries. In 650 of these a restart showed it, and the present code could not
+  read the disk either.
 
 Jazzer ran 1,732,117 frames and 7,085 segments (60 s each) without a finding. The segment target is slow because it
 uses real files.

@@ -78,7 +78,8 @@ public final class EntryCache {
                 () -> readRecords(locations),
                 records -> onLoaded.accept(isCurrent.getAsBoolean() ? records : List.of()),
                 _ -> {
-                    if (isCurrent.getAsBoolean()) {
+                    // After a relocation, the segment that was read may have been recycled.
+                    if (isCurrent.getAsBoolean() && isUnmoved(firstIndex, locations.getFirst())) {
                         onDamage.accept(lastIndex);
                     } else {
                         onLoaded.accept(List.of());
@@ -114,6 +115,10 @@ public final class EntryCache {
                 addBytes(-entry.byteCount - ENTRY_OVERHEAD_BYTES);
             }
         }
+    }
+
+    private boolean isUnmoved(long entryIndex, Location location) {
+        return index.getEntry(entryIndex).segment == location.segment();
     }
 
     private void addBytes(int byteCount) {
