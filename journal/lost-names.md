@@ -47,6 +47,9 @@ With the second round temporarily repeated every 0 to 300 ms on every leader, an
 loss, 5,000 simulator seeds passed and neither command ever took effect. Five of the six cases in `ReconciliationTest` fail
 without the reconciliation, and the sixth fails without the condition on the directory. No test depends on the barrier.
 
+The black-box check then timed out in 7 of 7 runs, after requests that version 0.2.0 lacks were changed to fail on a disconnect.
+A route whose only call had failed kept its dead leader, so every retry failed too. It now forgets that leader.
+
 ## Open
 
 - A mailbox whose creation the directory lost keeps running without a name. Restoring the name would race with deletions.

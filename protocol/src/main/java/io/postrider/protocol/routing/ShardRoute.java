@@ -82,8 +82,11 @@ final class ShardRoute implements LeaderTracker.Listener {
                 .filter(call -> call.needsUpgradedNode && call.receiver == peer)
                 .toList();
         failedCalls.forEach(Call::cancel);
-        if (calls.isEmpty()) {
+        if (calls.isEmpty() && failedCalls.isEmpty()) {
             tracker.clearConfirmation();
+        } else if (calls.isEmpty()) {
+            // The node may be down, so the caller's retry must search for the leader.
+            tracker.clearLeader();
         } else {
             calls.forEach(call -> call.receiver = null);
             tracker.clearLeader();

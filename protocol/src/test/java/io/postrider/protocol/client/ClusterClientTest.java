@@ -54,6 +54,23 @@ class ClusterClientTest {
     }
 
     @Test
+    void findsTheNewLeaderAfterADisconnectFailedTheOnlyCall() {
+        cluster.loop.awaitResult(client.getTopology());
+        cluster.nodes.getFirst().crashed = true;
+        cluster.setLeader(getDataShard(0), 1);
+        List<Response> responses = new ArrayList<>();
+
+        for (int count = 1; count <= 2; count++) {
+            int expectedCount = count;
+            cluster.router.callShard(getDataShard(0), new DataRequest.Reconcile(false), responses::add);
+            cluster.loop.runUntil(() -> responses.size() == expectedCount);
+        }
+
+        assertThat(responses.getFirst()).isInstanceOf(Failure.class);
+        assertThat(responses.getLast()).isEqualTo(Response.DONE);
+    }
+
+    @Test
     void spreadsSingleCreationsEvenly() {
         listSpecs(30, Target.ANY).forEach(spec -> cluster.loop.awaitResult(client.createMailbox(spec)));
 

@@ -91,6 +91,7 @@ public final class ModelShards {
     Response serveRequest(int shardId, Request request) {
         return switch (request) {
             case ClusterRequest.Ping _ -> Response.DONE;
+            case DataRequest.Reconcile _ -> Response.DONE;
             case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);
             case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names());
             case DirectoryRequest.Create create -> {
