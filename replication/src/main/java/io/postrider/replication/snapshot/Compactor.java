@@ -12,7 +12,7 @@ public final class Compactor {
     /** Bounds the entry index, which takes about 60 bytes of heap per entry. */
     private static final int MAX_ENTRY_COUNT = 500_000;
 
-    private static final int LOG_BYTES_FACTOR = 5;
+    private static final int LOG_BYTES_FACTOR = 12;
     private static final int PINNED_BYTES_FACTOR = 4;
 
     /** Replaces {@link #LOG_BYTES_FACTOR} once the snapshot is old, because a restart reads and applies the whole log. */
