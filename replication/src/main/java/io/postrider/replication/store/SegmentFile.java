@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** A file that holds one segment after another. Its name carries no order, so recycling it changes no metadata. */
 final class SegmentFile {
     static final String PREFIX = "segment-";
-    private static final byte[] ZEROS = new byte[256 << 10];
 
     private final Disk disk;
     private final String name;
@@ -43,15 +42,14 @@ final class SegmentFile {
     }
 
     /** Writes zeros, because fdatasync is fast only on blocks that were written before. */
-    void preallocate(long startPosition, long endPosition) throws IOException {
+    void preallocate() throws IOException {
+        Slice zeros = Slice.of(new byte[(int) Math.min(capacity, 256 << 10)]);
         DiskFile file = open();
         // A log write waits for the write that the device is serving, so each is short.
-        for (long position = startPosition; position < endPosition; position += ZEROS.length) {
-            file.write(position, List.of(new Slice(ZEROS, 0, (int) Math.min(ZEROS.length, endPosition - position))));
+        for (long position = 0; position + zeros.length() <= capacity; position += zeros.length()) {
+            file.write(position, List.of(zeros));
         }
-        if (endPosition == capacity) {
-            file.sync();
-        }
+        file.sync();
     }
 
     synchronized void close() throws IOException {

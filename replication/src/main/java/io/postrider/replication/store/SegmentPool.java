@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The segments in use, and the spare files that later segments overwrite. */
 final class SegmentPool {
@@ -22,8 +21,6 @@ final class SegmentPool {
     private final ArrayDeque<Segment> liveSegments = new ArrayDeque<>();
     private final ArrayDeque<Spare> spares = new ArrayDeque<>();
     private long tickCount;
-    private @Nullable SegmentFile partialSpare;
-    private long preallocatedBytes;
     private boolean isPreallocating;
 
     private record Spare(SegmentFile file, long expiryTick) {}
@@ -62,7 +59,7 @@ final class SegmentPool {
         }
         if (spares.isEmpty() && disk.getFreeBytes() > environment.settings().reserveBytes()) {
             SegmentFile file = createFile(environment.settings().minSegmentBytes());
-            file.preallocate(0, file.getCapacity());
+            file.preallocate();
             recycleFile(file, 0);
         }
         return List.copyOf(liveSegments);
@@ -86,39 +83,20 @@ final class SegmentPool {
                         environment.settings().blockBytes()));
     }
 
-    /**
-     * Preallocates a file in the background, up to {@code fraction} of its capacity, unless a spare exists. Writing a whole
-     * file at once would delay the log's writes.
-     */
-    void prepareSpare(double fraction) {
+    /** Preallocates a file in the background unless a spare exists. */
+    void prepareSpare() {
         if (isPreallocating || !spares.isEmpty()) {
             return;
         }
-        if (partialSpare == null) {
-            partialSpare = createFile(chooseCapacity());
-            preallocatedBytes = 0;
-        }
-        SegmentFile file = partialSpare;
-        long stepBytes = environment.settings().minSegmentBytes() / 4;
-        long startPosition = preallocatedBytes;
-        long endPosition =
-                Math.min(file.getCapacity(), (long) Math.ceil(fraction * file.getCapacity() / stepBytes) * stepBytes);
-        if (endPosition <= startPosition) {
-            return;
-        }
         isPreallocating = true;
+        SegmentFile file = createFile(chooseCapacity());
         bulkQueue.submitUpdate(
-                () -> file.preallocate(startPosition, endPosition),
+                file::preallocate,
                 () -> {
                     isPreallocating = false;
-                    preallocatedBytes = endPosition;
-                    if (endPosition == file.getCapacity()) {
-                        partialSpare = null;
-                        recycleFile(file, 0);
-                    }
+                    recycleFile(file, 0);
                 },
                 () -> {
-                    partialSpare = null;
                     isPreallocating = false;
                     bulkQueue.submitCleanup(file::delete);
                 });
@@ -149,9 +127,6 @@ final class SegmentPool {
         List<SegmentFile> files = new ArrayList<>();
         liveSegments.forEach(segment -> files.add(segment.file()));
         spares.forEach(spare -> files.add(spare.file()));
-        if (partialSpare != null) {
-            files.add(partialSpare);
-        }
         return files;
     }
 

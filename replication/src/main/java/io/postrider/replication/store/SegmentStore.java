@@ -165,7 +165,7 @@ public final class SegmentStore {
             segmentTickCount = 0;
             writeCheckpoint();
         } else if (end > capacity / 2 && !isDiskFull() && !isFillingFast()) {
-            pool.prepareSpare(3 * ((double) end / capacity - 0.5));
+            pool.prepareSpare();
         }
     }
 
