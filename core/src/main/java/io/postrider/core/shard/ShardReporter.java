@@ -117,7 +117,7 @@ final class ShardReporter {
                 leadership.state.store.getLiveBytes(),
                 suspendedCount,
                 deadLetterCount,
-                outgoing.size(),
+                Integer.getInteger("x.cpu", 0),
                 leadership.log.isDiskFull(),
                 leadership.counters.toTotals(),
                 problems,
