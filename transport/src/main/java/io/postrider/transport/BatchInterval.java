@@ -47,9 +47,6 @@ final class BatchInterval {
         if (sampleCount > 0) {
             sampledAtNs = nowNs;
             double load = cpuLoad.getAsDouble();
-            if (load >= 0) {
-                System.setProperty("x.cpu", Integer.toString((int) (Integer.getInteger("x.cpu", 0) + 100 * load) / 2));
-            }
             if (load > SATURATED_CPU_LOAD) {
                 intervalMs = Math.min(MAX_SATURATED_INTERVAL_MS, intervalMs * 2);
             } else if (load < (intervalMs > MAX_INTERVAL_MS ? UNSATURATED_CPU_LOAD : LOW_CPU_LOAD)) {

@@ -117,7 +117,7 @@ final class ShardReporter {
                 leadership.state.store.getLiveBytes(),
                 suspendedCount,
                 deadLetterCount,
-                Integer.getInteger("x.cpu", 0),
+                outgoing.size(),
                 leadership.log.isDiskFull(),
                 leadership.counters.toTotals(),
                 problems,

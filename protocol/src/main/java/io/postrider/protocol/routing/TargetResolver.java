@@ -172,25 +172,7 @@ public final class TargetResolver {
             cancelSteps();
             List<Integer> preferred = filterMatches(preferredShardIds);
             List<Integer> destinations = preferred.isEmpty() ? filterMatches(otherShardIds) : preferred;
-            if (destinations.size() > 1 && probeCount == MIN_MOVE_PROBE_COUNT && Boolean.getBoolean("x.byLoad")) {
-                Map<Integer, Integer> loads = new HashMap<>();
-                Runnable finish = () -> {
-                    cancelSteps();
-                    int least = loads.values().stream().min(Integer::compare).orElse(100);
-                    List<Integer> idle = destinations.stream().filter(id -> loads.getOrDefault(id, 100) <= least + 10).toList();
-                    System.err.println("LOADS " + destinations.stream().map(id -> loads.getOrDefault(id, 100)).toList());
-                    onResolved.accept(new Placement(idle, listAcceptableShards(destinations), id -> assignmentCounts.addTo(id, 1)));
-                };
-                for (int shardId : destinations) {
-                    pendingSteps.add(shards.callShard(shardId, new io.postrider.protocol.rpc.DataRequest.GetReport(), response -> {
-                        loads.put(shardId, response instanceof io.postrider.protocol.rpc.DataResponse.Reported r ? r.report().moveCount() : 100);
-                        if (loads.size() == destinations.size()) {
-                            finish.run();
-                        }
-                    }));
-                }
-                pendingSteps.add(loop.schedule(250, TimeUnit.MILLISECONDS, finish));
-            } else if (!destinations.isEmpty()) {
+            if (!destinations.isEmpty()) {
                 onResolved.accept(new Placement(
                         destinations, listAcceptableShards(destinations), id -> assignmentCounts.addTo(id, 1)));
             } else if (probeCount < preferredShardIds.size() + otherShardIds.size()) {
