@@ -98,5 +98,5 @@ reaching about 30 of them took 0.4 s in all.
 ## What remains
 
 Cold nodes still miss. Nearly all machines without spare time also ran a device process. Choosing a move's destination by load
-should help, but needs a new request, and is untried. So is compressing clients' batches. On the slowest machine, leadership
+is in [scale-machines.md](scale-machines.md#destinations-by-load). Compressing clients' batches is untried. On the slowest machine, leadership
 returned three times in 11 s to a node that kept falling silent.

@@ -158,3 +158,33 @@ With mailboxes capped at 13,500 messages/s, 300 machines passed 24,000, 30,000, 
 59,000. Nine clusters of 30 on the same machines then ran the last four steps, but we overwrote their results before saving more than
 the end of the last line. They had had three minutes of load by then, against eight on 300 machines. Warm-up matters: an earlier
 cluster of 30 failed at 45,000 after 70 s of load. There, the saturated machines were mostly those with a device process.
+
+## Destinations by load
+
+We suspected that hot mailboxes move onto saturated cores. In the prototype `a19b2f3`, the caller asks each shard of the target site for
+its machine's CPU load, and takes one within 10 points of the least. Main job with a crash on 300 machines, fresh nodes for each run, seeds 1 to 3,
+in milliseconds:
+
+| | Latency p50 | Latency p99 | While moving, p99 |
+|---|---|---|---|
+| In turn (kept) | 83, 83, 84 | 428, 561, 499 | 1,078, 2,519, 651 |
+| By load | 73, 73, 72 | 320, 406, 415 | 567, 4,465, 1,042 |
+
+The suspicion was wrong on these machines. In 19,856 choices, a random destination was at 90% or more in 0.2% of the cases, and at 60% on average against
+49% for the best. About 0.1% of all machine-seconds were saturated. The choice lowers the general p99 by a quarter, probably by avoiding the machines with
+devices, but not the p99 while moving. No existing response carries the load, and a released node closes the connection on an
+unknown request, so a real version needs feature negotiation on the path of every move. We removed it.
+
+The unchanged code sustained all three cold runs, where `fc3981d` had a p99 of 4.6 s on another 300 machines. We did not run both builds on the
+same machines, so the cause of that gain is unknown, and the prototype may gain more on slow ones. Warm nodes then sustained 4,500,000 messages/s
+with the default skew. A repeat of the capped 14,100,000 has no verdict, because a virtual machine with a device process was lost during it.
+
+## All sites reconnect
+
+The simulator first showed a catch-up of 9 s with only 25 sites. Its partitions close no connections, so clients waited for a ping timeout that had
+grown to a quarter of the outage. With the clients' connections closed, as TCP does, 30, 100 and 400 sites take 1.0, 1.2 and 5.4 s.
+
+On 250 machines, the 400 device processes caught up 9 s after the last link had returned. Most acknowledgements needed 3 s. A second wave of outputs followed the
+directory's elections, which took up to 8 s. A caller whose shard is unreachable asks the directory whether the mailbox has moved, so all callers
+reconnect to its replicas at once: one accepted about 500 connections besides the tunnels' 500. Sending those lookups through relays would spread the handshakes.
+We did not build it, because the burst ends by itself and no send failed.
