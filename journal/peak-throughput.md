@@ -83,3 +83,22 @@ writes of that size, and the generator uses 7 of its 8 cores. The bodies alone, 
 
 With three sends per message at 150,000 messages/s, a hop costs 20 microseconds over all replicas. The profile is flat there
 too. Log writes, sockets and wake-ups take a third, and that part is per entry, not per message.
+
+## Machines differ
+
+The figures above are from one virtual machine. On dedicated ones of the same type, `bench peer --rate 4500000` gave these, in
+three alternating runs on each:
+
+| Machine | Variant | Handled per second | Per CPU second | p99, ms |
+|---|---|---|---|---|
+| A | Release 0.2.0 | 3,120,000, 3,500,000, 3,490,000 | 528,000, 482,000, 409,000 | 9,749, 8,462, 8,102 |
+| A | All changes | 3,710,000, 3,930,000, 3,620,000 | 525,000, 533,000, 480,000 | 5,268, 4,188, 8,970 |
+| B | All changes | 4,500,000, 4,530,000, 4,450,000 | 435,000, 417,000, 415,000 | 661, 692, 654 |
+| B | A log of 5 snapshots' size instead of 12 (`9d0e82c`, removed) | 4,510,000, 4,480,000, 4,180,000 | 392,000, 409,000, 387,000 | 2,029, 724, 5,145 |
+
+- On A, the disk took the required 1.78 GB/s for up to 20 s. It then fell to 1.2 to 1.4 GB/s while 99% busy, with no reads.
+  Twelve `dd` writers alone got 1.5 to 2.6 GB/s there, on 3 GB of files. Our files take 16 GB, so we suspected a write cache in
+  the host, and tried the smaller log.
+- That experiment ran on B, whose disk never slowed and gave `dd` 2.0 to 3.5 GB/s on 15 GB. The smaller log took 11 GB, wrote 10%
+  more and cost 5% more CPU. Whether it would help on A is unknown.
+- On B the limit is the CPU: 10.4 to 10.9 of 12 cores.

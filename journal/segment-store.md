@@ -67,6 +67,7 @@ one run per variant.
 | Both, with the pacing of entry-pacing.md | | 4,800,000 messages/s sustained, at 1.8 GB/s |
 | Entries from 128 KiB are read without read-ahead | A lagging follower caused up to 1 GB/s of reads | Read-ahead fetched 3.2 times the needed bytes in a model of these reads. No gain was shown in `peer`, where lagging followers still cause 0.5 GB/s. |
 | Preallocation in 256 KiB writes | At 1,000 messages/s, a log write could queue behind megabytes of zeros | p99 of 40 (steal time), 10.0 and 12.4 ms against 13.6, 22 and 36 ms for commit `802ce8f`; not isolated from other changes |
+| Preallocation in step with the current segment (`14e68a8`, removed) | At 1,000 messages/s, each run has two or three seconds with a p99 of 25 to 50 ms | Four alternating runs: p99 of 12.8, 12.5, 12.4 and 10.6 ms before, and 12.9, 12.9, 11.4 and 11.4 after. The guess was wrong: in a traced run, each node had one young collection of 26 ms in the window, all within a second. |
 | A snapshot threshold of 32 times its size (rejected) | Snapshots are a tenth of the bytes | The growing log wrote only new blocks, at 0.47 GB/s |
 
 Run headers with variable-length integers would save 7% of the bytes by calculation. They need a new command, which a node
