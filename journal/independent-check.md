@@ -107,6 +107,57 @@ Checks that were wrong:
 - The first `check_failovers` matched changes of node with any later `onArrival`. It now requires the announcement before
   the first timer that the new owner set.
 
+## Third pass
+
+A third model added what the README of `verification/` listed as not checked. Promises that hold under load became
+options of the workload: `tail`, `drain --node`, full disks on a tmpfs, faults of a whole site, and old clients. Those
+that need exact counts, a small heap or a real loss became scenarios with a cluster each.
+
+A reading of the checker found parts that could pass without testing anything. It now requires every operation and final
+read, lists the conditions that did not occur, bounds all calls and not only sends, compares a channel's expiry with its
+idle time, and reads the result of each timed-out call again at the end. The checks of controllers and plans, which the
+second pass had relaxed, are strict again.
+
+### Can the new checks fail?
+
+| Check | Control | Result |
+|---|---|---|
+| History checks | Violations planted in the recorded history | Each is reported; see `test_check.py`. |
+| Scenarios | One build with 15 planted bugs, such as no role check, a doubled counter and higher heap limits | 18 of 20 failed. The backlog scenario accepted a limit of a quarter of the heap, because one mailbox stops at three quarters of the limit; with narrower bounds it fails. A scenario of the sandbox could not fail, and was removed. |
+| Three later scenarios | The build with findings B, C and D | Each failed. |
+| Faults of a site | A 20 s pause of a site with `--failure-domain machine` | 9 violations of `availability` |
+
+### Findings
+
+| | Finding | Cause | Resolution |
+|---|---|---|---|
+| A | A group committed 230,000 timers under a limit of 209,715. | The count lacked commits in flight. | Fixed |
+| B | A starting node deleted the watermark of a running one, whose next restart then counted as a reboot. | The other's data directory was in another mount namespace, and seemed deleted. It was found by accident, through the tmpfs disks. | Fixed |
+| C | Under the systemd unit, every node interpreted its JavaScript handlers. | Truffle unpacks a native library to the home directory, which the user lacks. | It falls back to the data directory. |
+| D | After `recover --accept-data-loss` from a replica that had missed moves, all calls on 40 of 100 names timed out, a forced delete too. `status` was healthy. | The replica had forgotten arrivals that the directory still listed, and kept copies of departed mailboxes. | A forced delete frees such a name, and `recover` reconciles the copies; see [lost-names.md](lost-names.md). |
+
+### The systemd unit
+
+It ran in a Debian 12 guest under QEMU, installed as the manual says, with two more machines as processes on the host.
+Four nodes in the emulated guest were too slow to answer a client. Start, stop, the restart after SIGKILL, Java handlers,
+and a restart while another machine was down all worked. Plain HTTP off loopback got status 400. This check was manual.
+
+### Local runs
+
+All had 0 violations. Other work shared their cores, so their waits are not measurements.
+
+| Commit | Cluster | Faults | Messages | Moves |
+|---|---|---|---|---|
+| 4bb49c5 | 4 machines | 3 full disks, 3 drains of a node | 83,432 | 3,005 |
+| 7d40be3 | 4 machines | `recover` and both drains; the fixture of `test_check.py` | 20,575 | 1,859 |
+| 2e2546d, then 8c2e4b7 | 4 machines, old clients | A rolling upgrade with 5 restarts | 63,312 | 2,426 |
+| 999625e | 6 machines, `--failure-domain site` | 8, each on a site or more | 125,662 | 3,590 |
+| cbcd61e | 4 machines with 2 nodes each | 13, with 4 full disks and 5 drains | 134,033 | 6,068 |
+| f249cd2 | 4 machines | 12, of all default kinds | 126,671 | 5,490 |
+
+Another local run, at d5fcf12, reported two waits of 16 s. On its saturated cores a killed script sender took 14 to 24 s to
+restart, while Python senders got acknowledgements. The check is unchanged: the clients need idle cores.
+
 ## Tests that their authors changed after a failure
 
 | Test | Change | Verdict |
@@ -119,3 +170,5 @@ Checks that were wrong:
 | `DiskFaultsTest` | Disks that fill at once may delay sends instead of refusing them; some disk, not each, must refuse a write; a move waits 5 s after space returns | Weaker. Without the wait, the move gets the retryable `DISK_FULL`. |
 | `SendOutcomeChecker` | Frames that the network copied are exempt from the `notApplied` check | Weaker; the guarantees now state the reliance on TCP |
 | `StorageFaultTest` | Disk limit 640 KiB instead of 256 KiB, checked 30 times instead of once | Weaker bound, following a deliberate change of the snapshot interval; still finds unbounded growth |
+| `AdmissionTest` | Drops assignments for each machine in turn instead of for all, where `setController` now waits | As strict; `ControllerChangeTest` covers the wait |
+| `ScaleTest` | Counts idle frames over two whole periods instead of 10 s | As strict |

@@ -43,6 +43,7 @@ class FullDiskScenario(ClusterTestCase):
 
     def test_sends_stop_below_the_free_space_limit(self):
         self.fill_disks(is_exhausted=False)
+        self.run_script("createMailbox('box', { groups: counter })")
         self.assert_subscriber_drains()
         self.assert_resumes_with_space()
 
@@ -125,6 +126,32 @@ class DataLossScenario(ClusterTestCase):
         self.assert_converges(lambda: self.cluster.get_status().get("mailboxCount"), 0)
         self.run_script("createMailboxes(names, { groups: counter }); sendNumbered(names, 10)")
         self.assert_serves_again(10)
+
+    def test_each_name_keeps_one_copy_after_a_stale_replica_lost_departures(self):
+        stale_names = [
+            mailbox["name"]
+            for mailbox in self.run_script("listMailboxes()")
+            if {replica["machine"] for replica in mailbox["replicas"]} == {*self.LOST_MACHINES, "machine-1"}
+        ]
+        self.assertGreaterEqual(len(stale_names), 10)
+        # The arrival on machine-4 survives. The arrival on machine-0 is lost together with the departure.
+        departed_names, reverted_names = stale_names[::2], stale_names[1::2]
+        self.cluster.stop_machines(["machine-1"])
+        self.run_script(f"moveMailbox({departed_names}, {{ machine: 'machine-4' }})")
+        self.run_script(f"moveMailbox({reverted_names}, {{ machine: 'machine-3' }})")
+        self.run_script(f"moveMailbox({reverted_names}, {{ machine: 'machine-0' }}); sendNumbered(names, 10)")
+        self.cluster.erase_disks(self.LOST_MACHINES)
+        self.addCleanup(self.cluster.start_nodes().wait)
+        self.run_script("sleep(10_000)")
+        self.recover_cluster()
+        self.assert_converges(lambda: self.cluster.get_status().get("mailboxCount"), 100)
+        process = run_command(self.cluster.operator_file, "recover", "--accept-data-loss")
+        self.assertEqual(process.returncode, 0, process.stderr)
+        briefcases = self.run_script("waitUntilHandled(names); getBriefcases(names, counter)")
+        expected_counts = {name: 100 if name in reverted_names else 110 for name in self.run_script("names")}
+        self.assertEqual({name: briefcase["count"] for name, briefcase in briefcases.items()}, expected_counts)
+        self.run_script(f"sendNumbered({reverted_names}, 10)")
+        self.assert_serves_again(110)
 
     def test_a_loss_under_load_leaves_a_prefix_of_each_channel(self):
         descriptions = self.run_script("listMailboxes()")
