@@ -50,3 +50,17 @@ collection, and the collection resizes the heap. Repeating the first reading lef
 With `MemoryMXBean`, none of 359 failed.
 
 The watchdog is still a separate thread. A run can exhaust a small heap if that thread gets no CPU for about 100 ms.
+
+## Creations on a short node
+
+The black-box check found that a node with a shortage still got new mailboxes. Only the directory's leader checked its own
+heap, because a data shard cannot refuse a creation that the directory has logged.
+
+| Option | Result |
+|---|---|
+| The shard refuses the installation until the shortage ends | The name would be taken, and could be neither used nor deleted. |
+| The response to an installation reports the shortage | Each directory shard's first request would still pass. |
+| The directory asks the shard before it logs (chosen) | One more round trip, at most once a second per pair of shards. |
+
+The question is an installation without mailboxes, which release 0.2.0 answers with success. A new request would have closed
+its connection.

@@ -23,3 +23,6 @@ expires nothing.
 
 A margin for clock skew between shards was rejected: any window in which arrivals avoid the sweep lets a fast or periodic
 mover avoid it for ever.
+
+A mailbox that is between two shards misses its sweep. `TrafficRetentionTest` allowed one miss, until a change of timing put its
+periodic moves in phase with three sweeps in a row. It now allows no miss outside a move, over 40 rounds instead of 4.

@@ -33,6 +33,7 @@ final class CreationServer {
     private final CreationAdmission admission;
     private final BiConsumer<DirectoryCommand, Runnable> proposer;
     private final Installer installer;
+    private final ShortageProbe shortageProbe;
 
     /** By token, the responders of the creations that are being checked or logged, and of their copies. */
     private final Map<Long, Set<Consumer<Response>>> pendingCreations = new HashMap<>();
@@ -54,6 +55,7 @@ final class CreationServer {
         this.admission = admission;
         this.proposer = proposer;
         installer = new Installer(context, state, proposer);
+        shortageProbe = new ShortageProbe(context);
     }
 
     void start() {
@@ -63,6 +65,7 @@ final class CreationServer {
     void stop() {
         isStopped = true;
         installer.stop();
+        shortageProbe.stop();
     }
 
     boolean isPending(DirectoryRequest.Create request) {
@@ -86,10 +89,30 @@ final class CreationServer {
         } else {
             admission.checkRequest(request, failures -> {
                 if (!isStopped) {
-                    reserveNames(request, token, failures);
+                    checkOwnerHeaps(request, failures, () -> reserveNames(request, token, failures));
                 }
             });
         }
+    }
+
+    /** Adds the shortages of the mailboxes' future owners to {@code failures}. */
+    private void checkOwnerHeaps(DirectoryRequest.Create request, @Nullable Failure[] failures, Runnable onChecked) {
+        Set<Integer> shardIds = new LinkedHashSet<>();
+        for (int index = 0; index < failures.length; index++) {
+            DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
+            if (failures[index] == null) {
+                shardIds.add(mailbox.shardId());
+            }
+        }
+        shortageProbe.findShortages(shardIds, shortages -> {
+            for (int index = 0; index < failures.length; index++) {
+                if (failures[index] == null) {
+                    failures[index] =
+                            shortages.get(request.mailboxes().get(index).shardId());
+                }
+            }
+            onChecked.run();
+        });
     }
 
     /** {@code fullToken} is the token if all names are admitted. */

@@ -11,7 +11,6 @@ import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,18 +28,12 @@ final class Installer {
     private static final int MAX_UNCONFIRMED_BATCHES = 4096;
     private static final int RETRY_DELAY_MS = 500;
     private static final int RESPONSE_TIMEOUT_MS = 20_000;
-    /** Connecting to thousands of nodes at once would cost a small machine its leadership. */
-    private static final int MAX_ACTIVE_CALLS = 32;
-    /** A call stops counting as active after this time, so that unavailable shards do not block the others. */
-    private static final int ACTIVE_TIMEOUT_MS = 300;
 
     private final ShardContext context;
     private final DirectoryState state;
     private final BiConsumer<DirectoryCommand, Runnable> proposer;
     private final Map<Integer, Destination> destinations = new TreeMap<>();
-
-    private final ArrayDeque<Integer> queuedShardIds = new ArrayDeque<>();
-    private final Map<Integer, Cancellable> activeCallTimers = new TreeMap<>();
+    private final CallLimiter limiter;
 
     private static final class Destination {
         /** For each waiter, its location with the highest mailbox id on this shard. */
@@ -65,6 +58,7 @@ final class Installer {
         this.context = context;
         this.state = state;
         this.proposer = proposer;
+        limiter = new CallLimiter(context.loop(), this::sendInstall);
     }
 
     void start() {
@@ -72,7 +66,7 @@ final class Installer {
     }
 
     void stop() {
-        activeCallTimers.values().forEach(Cancellable::cancel);
+        limiter.stop();
         for (Destination destination : destinations.values()) {
             destination.call.cancel();
             destination.waiters.keySet().forEach(waiter -> waiter.timer.cancel());
@@ -130,35 +124,13 @@ final class Installer {
         if (destination == null) {
             destination = new Destination();
             destinations.put(shardId, destination);
-            queueInstall(shardId);
+            limiter.queueCall(shardId);
         }
         return destination;
     }
 
-    private void queueInstall(int shardId) {
-        queuedShardIds.add(shardId);
-        sendQueuedInstalls();
-    }
-
-    private void sendQueuedInstalls() {
-        while (!queuedShardIds.isEmpty() && activeCallTimers.size() < MAX_ACTIVE_CALLS) {
-            int shardId = queuedShardIds.removeFirst();
-            activeCallTimers.put(
-                    shardId,
-                    context.loop().schedule(ACTIVE_TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> releaseSlot(shardId)));
-            sendInstall(shardId, Objects.requireNonNull(destinations.get(shardId)));
-        }
-    }
-
-    private void releaseSlot(int shardId) {
-        Cancellable timer = activeCallTimers.remove(shardId);
-        if (timer != null) {
-            timer.cancel();
-            sendQueuedInstalls();
-        }
-    }
-
-    private void sendInstall(int shardId, Destination destination) {
+    private void sendInstall(int shardId) {
+        Destination destination = Objects.requireNonNull(destinations.get(shardId));
         List<Installation> prefix = new ArrayList<>();
         long byteCount = 0;
         for (Installation installation : state.getUnconfirmed(shardId)) {
@@ -171,10 +143,10 @@ final class Installer {
         long lastMailboxId = prefix.getLast().mailboxes().getLast().mailboxId();
         destination.call = context.cluster()
                 .callShard(shardId, new DataRequest.Install(context.shardId(), prefix), response -> {
-                    releaseSlot(shardId);
+                    limiter.releaseSlot(shardId);
                     if (response instanceof Failure) {
                         destination.call = context.loop()
-                                .schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> queueInstall(shardId));
+                                .schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> limiter.queueCall(shardId));
                     } else {
                         proposer.accept(
                                 new DirectoryCommand.ConfirmInstall(shardId, lastMailboxId),
@@ -196,7 +168,7 @@ final class Installer {
         if (state.getUnconfirmed(shardId).isEmpty()) {
             destinations.remove(shardId);
         } else {
-            queueInstall(shardId);
+            limiter.queueCall(shardId);
         }
     }
 

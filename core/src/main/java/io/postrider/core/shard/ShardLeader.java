@@ -16,6 +16,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Connects the leader's services to requests and to applied commands. A new leader resumes all work from the state. */
@@ -83,6 +84,9 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Append append -> appends.onAppend(append.runs(), role, responder);
             case DataRequest.Execute execute -> operations.onExecute(execute, role, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
+            case DataRequest.Install install
+            when install.installations().isEmpty() ->
+                responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));
             case DataRequest.Install install -> leadership.propose(new Command.InstallMailboxes(install), 0, responder);
             case DataRequest.Reserve reserve -> arrivals.onReserve(reserve, responder);
             case DataRequest.CopyChunk chunk -> {

@@ -13,9 +13,13 @@ public final class Sweeper {
 
     private Sweeper() {}
 
+    public static int getBucket(long mailboxId) {
+        return (int) ((mailboxId * 0x9e3779b97f4a7c15L) >>> 60);
+    }
+
     static void sweep(ShardState state, int bucket) {
         Arrays.stream(state.copyMailboxIds())
-                .filter(mailboxId -> (mailboxId * 0x9e3779b97f4a7c15L) >>> 60 == bucket)
+                .filter(mailboxId -> getBucket(mailboxId) == bucket)
                 .sorted()
                 .forEach(mailboxId -> sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId))));
         if (state.store.markSparsePages()) {

@@ -29,6 +29,7 @@ public sealed interface DataRequest extends Request {
     /**
      * Nodes only. Creates the mailboxes whose ids exceed all that this directory shard installed here before. The
      * request must therefore list, in id order, a prefix of the directory shard's unconfirmed creations for this shard.
+     * An empty list asks whether the leader has heap for new mailboxes; only then can a shortage refuse the request.
      */
     record Install(int directoryShardId, List<Installation> installations) implements DataRequest {}
 

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /** An event loop of a simulated process. */
 public final class SimulatedLoop implements EventLoop {
-    private static final long START_WALL_CLOCK_MS = 1_800_000_000_000L;
+    public static final long START_WALL_CLOCK_MS = 1_800_000_000_000L;
     private static final int MAX_TASK_DELAY_NANOS = 40_000;
     private static final int MAX_BACKGROUND_DELAY_MICROS = 500;
 

@@ -3,7 +3,9 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.shard.ShardSettings;
+import io.postrider.core.state.Sweeper;
 import io.postrider.protocol.client.ControllerScope;
+import io.postrider.simulator.environment.SimulatedLoop;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
@@ -23,12 +25,17 @@ class TrafficRetentionTest {
 
     @Test
     void movesNeitherShortenNorStopTheAging() {
-        for (int round = 0; round < 4; round++) {
+        for (int round = 0; round < 40; round++) {
+            long[] sweepCount = {0};
             long retentionMs = measureRetentionMs(stepIndex -> {
+                // A mailbox that is between two shards misses the sweep, so only the sweeps between moves count.
                 scenario.moveMailbox("rig", scenario.getMachine(stepIndex % 3));
+                long sweepNumber = getSweepNumber();
                 scenario.scheduler.runFor(300);
+                sweepCount[0] += getSweepNumber() - sweepNumber;
             });
-            assertThat(retentionMs).isBetween((long) SWEEP_PERIOD_MS, 3L * SWEEP_PERIOD_MS);
+            assertThat(retentionMs).isGreaterThanOrEqualTo(SWEEP_PERIOD_MS);
+            assertThat(sweepCount[0]).isLessThanOrEqualTo(2);
         }
     }
 
@@ -60,6 +67,12 @@ class TrafficRetentionTest {
             step.accept(stepIndex);
         }
         return scenario.scheduler.getNowMs() - startMs;
+    }
+
+    /** Returns a number that rises whenever a sweep of the mailbox is due. */
+    private long getSweepNumber() {
+        long phaseMs = (long) Sweeper.getBucket(mailbox.id) * SWEEP_PERIOD_MS / Sweeper.BUCKET_COUNT;
+        return (SimulatedLoop.START_WALL_CLOCK_MS + scenario.scheduler.getNowMs() - phaseMs) / SWEEP_PERIOD_MS;
     }
 
     private boolean hasTraffic() {

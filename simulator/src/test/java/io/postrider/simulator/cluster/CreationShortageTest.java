@@ -1,0 +1,47 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A creation depends on the heap of the mailbox's future owner, whichever node keeps its name. */
+class CreationShortageTest {
+    /** Enough for every machine to keep some of the names. */
+    private static final int NAME_COUNT = 50;
+
+    private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+    private final SimulatedMachine shortMachine = fixture.getMachine(0);
+
+    @Test
+    void ownerWithAShortageGetsNoNewMailboxUntilItEnds() {
+        shortMachine.getNodes().forEach(node -> node.setLiveHeapBytes(1L << 50));
+        for (int index = 0; index < NAME_COUNT; index++) {
+            CompletableFuture<?> creation = createMailbox(index);
+            fixture.cluster.waitUntil("the call ends", creation::isDone);
+            assertThat(creation).isCompletedExceptionally();
+            assertThat(creation.exceptionNow()).isInstanceOfSatisfying(PostriderException.class, failure -> {
+                assertThat(failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+                assertThat(failure.getOutcome()).isEqualTo(PostriderException.Outcome.NOT_APPLIED);
+            });
+            assertThat(fixture.await(fixture.getOperator().describeMailbox("rig/" + index)))
+                    .isEmpty();
+        }
+
+        shortMachine.getNodes().forEach(node -> node.setLiveHeapBytes(0));
+        fixture.runFor(5000);
+        for (int index = 0; index < NAME_COUNT; index++) {
+            fixture.await(createMailbox(index));
+            assertThat(fixture.await(fixture.getOperator().describeMailbox("rig/" + index)))
+                    .isPresent();
+        }
+    }
+
+    private CompletableFuture<?> createMailbox(int index) {
+        return fixture.getOperator().createMailbox("rig/" + index, Target.ofMachine("machine-0"));
+    }
+}
