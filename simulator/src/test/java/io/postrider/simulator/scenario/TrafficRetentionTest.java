@@ -25,7 +25,9 @@ class TrafficRetentionTest {
 
     @Test
     void movesNeitherShortenNorStopTheAging() {
-        for (int round = 0; round < 40; round++) {
+        int roundCount = 40;
+        long totalRetentionMs = 0;
+        for (int round = 0; round < roundCount; round++) {
             long[] sweepCount = {0};
             long retentionMs = measureRetentionMs(stepIndex -> {
                 // A mailbox that is between two shards misses the sweep, so only the sweeps between moves count.
@@ -36,7 +38,10 @@ class TrafficRetentionTest {
             });
             assertThat(retentionMs).isGreaterThanOrEqualTo(SWEEP_PERIOD_MS);
             assertThat(sweepCount[0]).isLessThanOrEqualTo(2);
+            totalRetentionMs += retentionMs;
         }
+        // Slow moves would overlap most sweeps, which sweepCount omits.
+        assertThat(totalRetentionMs / roundCount).isLessThanOrEqualTo(2L * SWEEP_PERIOD_MS);
     }
 
     @Test
