@@ -3,11 +3,14 @@
 from cluster_test_case import ClusterTestCase
 
 HEAP_BYTES = 256 << 20
+NEW_NAMES = [f"other/{index}" for index in range(64)]
 
 
-class HeapScenario(ClusterTestCase):
+class SmallHeapTestCase(ClusterTestCase):
+    MACHINE_COUNT = 3
+
     def setUp(self):
-        self.start_cluster(arguments=["--limit=handlerTimeoutMs=20000"], java_options=f"-Xmx{HEAP_BYTES}")
+        self.start_cluster(self.MACHINE_COUNT, ["--limit=handlerTimeoutMs=20000"], f"-Xmx{HEAP_BYTES}")
         self.pids = self.cluster.list_pids(self.cluster.machines)
         self.run_script(
             """var target = { machine: 'machine-0' };
@@ -23,6 +26,25 @@ class HeapScenario(ClusterTestCase):
         self.assert_counted("unrelated", 100)
         self.assertEqual(self.cluster.list_pids(self.cluster.machines), self.pids, "a node has halted")
 
+    def cause_shortage(self):
+        self.run_script(
+            """var names = listNames('box', 40);
+               const options = { groups: growing, params: { length: 100_000 }, onError: 'deadLetter' };
+               createMailboxes(names, { ...target, ...options });
+               sendNumbered(names, 100)"""
+        )
+        # A shortage can end again while the briefcases still grow.
+        self.assert_converges(lambda: all(self.has_shortage("machine-0") for _ in range(5)), True)
+
+    def has_shortage(self, machine):
+        return f"{machine} refuses new state" in str(self.cluster.get_status().get("reasons"))
+
+    def assert_creations_refused(self, names):
+        for name in names:
+            self.assert_refused(self.console.try_script(f"createMailbox('{name}', target)"), "LIMIT_EXCEEDED")
+
+
+class HeapScenario(SmallHeapTestCase):
     def reboot_cluster(self):
         """State at a limit must fit in the heap of a node that replays it."""
         self.cluster.stop_machines(self.cluster.machines, is_reboot=True)
@@ -111,17 +133,29 @@ class HeapScenario(ClusterTestCase):
         self.assert_other_mailboxes_serve()
 
     def test_a_shortage_refuses_new_state_and_skips_no_message(self):
-        self.run_script(
-            """var names = listNames('box', 40);
-               const options = { groups: growing, params: { length: 100_000 }, onError: 'deadLetter' };
-               createMailboxes(names, { ...target, ...options });
-               sendNumbered(names, 100)"""
-        )
-        self.assert_status_names("refuses new state")
-        self.assert_refused(self.console.try_script("createMailbox('other', target)"), "LIMIT_EXCEEDED")
+        self.cause_shortage()
+        self.assert_creations_refused(NEW_NAMES)
         self.assert_other_mailboxes_serve()
         self.assertEqual(self.run_script("listDeadLetters(names).length"), 0)
         self.run_script("deleteMailbox(names.slice(2), { force: true }); waitUntilHandled('box/*')")
         keys = self.run_script("Object.values(getBriefcases('box/*', growing)).map(Object.keys)")
         self.assertEqual(keys, [[f"key-{index}" for index in range(1, 101)]] * 2)
         self.assert_healthy()
+
+
+class OwnerShortageScenario(SmallHeapTestCase):
+    """With three machines, all can have a shortage, and then the directory alone refuses every name."""
+
+    MACHINE_COUNT = 6
+
+    def test_a_shortage_of_the_owner_alone_refuses_creations(self):
+        self.assert_healthy()
+        self.cause_shortage()
+        self.assert_creations_refused(NEW_NAMES)
+        self.assertEqual(self.run_script("listMailboxes('other/*')"), [])
+        # machine-2 has no replica of machine-0. Each success shows that the directory did not refuse the name.
+        responses = [
+            self.console.try_script(f"createMailbox('{name}', {{ machine: 'machine-2' }})") for name in NEW_NAMES
+        ]
+        self.assertTrue(any("result" in response for response in responses), responses[0])
+        self.assert_other_mailboxes_serve()
