@@ -158,6 +158,66 @@ All had 0 violations. Other work shared their cores, so their waits are not meas
 Another local run, at d5fcf12, reported two waits of 16 s. On its saturated cores a killed script sender took 14 to 24 s to
 restart, while Python senders got acknowledgements. The check is unchanged: the clients need idle cores.
 
+## Fourth pass: release 0.3.0
+
+Two more models that had written none of the code checked 694339e and then f5bc72c.
+
+| Commit | Cluster | Faults | Messages | Moves | Violations |
+|---|---|---|---|---|---|
+| 2e2546d, then 694339e | Local, old clients | A rolling upgrade with 12 restarts | 108,992 | 5,191 | 0 |
+| 2e2546d, then f5bc72c | Local, old clients | A rolling upgrade with 11 restarts | 101,680 | 4,707 | 0 |
+| f5bc72c | 6 two-core machines in 3 sites, 12 nodes, TLS | 13 in 690 s | 9,051,425 | 6,931 | 0 |
+
+The longest waits on the six machines follow. WAN means round trips of 40, 60 and 80 ms between the sites, for 245 s. An
+acknowledgement wait includes the restart of a killed sender. A single machine was away for about 20 s, the destroyed one for 48 s.
+
+| Fault | Acknowledgement, s | Move, s |
+|---|---|---|
+| SIGKILL | 4.3 | 10.7 |
+| A pause | 3.2 | 4.5 |
+| An isolated machine | 3.6 | 4.0 |
+| A machine that cannot send | 2.9 | 5.5 |
+| WAN without a fault | 1.8 | 2.6 |
+| WAN, power loss of one machine | 4.5 | 11.6 |
+| WAN, a machine that cannot receive | 5.2 | 6.3 |
+| WAN, a pause | 4.4 | 3.7 |
+| WAN, power loss of a site for 18 s; 4 shards had no quorum (an outage of 43 s) | 29.5 | 38.0 |
+| WAN, SIGKILL | 6.3 | 17.6 |
+| Power loss of all machines (an outage of 38 s) | 23.4 | 20.7 |
+| A seed destroyed and replaced | 3.7 | 17.3 |
+| A drain | 1.7 | 1.8 |
+| The drained machine rejoins with an empty disk | 2.9 | 7.5 |
+
+That run had no `recover`, full disk, packet loss or clock jump, and no attach ended as `notApplied`. Of the 22 scenarios at
+694339e, one failed with F1. Of the 25 at f5bc72c, one fails with F2.
+
+### Findings
+
+| | Finding | Cause | Resolution |
+|---|---|---|---|
+| F1 | A node with a heap shortage got new mailboxes. | Only the leader of the name's directory shard checked its heap. | Fixed in f5bc72c; see [heap-budget.md](heap-budget.md). |
+| F2 | A 51 MiB briefcase, just under the limit of a 256 MiB heap, is moved after a reboot, and its group is replaced. A brief shortage suspends the group, or the destination halts with `OutOfMemoryError`. | The heap held 230 MiB of live data. Probably copies of the briefcase: the limit allows for four, which exceed the two thirds of a shortage. | Open. Nothing was lost: after `resumeGroup` the result was always exact. The scenario is unchanged. |
+
+| Runs of the F2 scenario | Clusters on 6 to 8 cores | Runs | Failed | With `OutOfMemoryError` |
+|---|---|---|---|---|
+| f5bc72c | 1 | 6 | 2 | 0 |
+| f5bc72c | 5 | 29 | 22 | 4; `status` showed the node down in 2 |
+| 694339e | 5 | 6 | 4 | 0 |
+| 2e2546d | 5 | 5 | 2 | 1 |
+
+A review of the fix for F1 found no error. A node of 0.2.0 logs the empty installation as a no-op and answers with success. The
+probe's 2 s include its wait behind 32 other calls, so a bulk creation over very many shards can miss a shortage; this was
+read from the code and not run.
+
+Checks that were wrong:
+
+- The shortage scenario created one name, and passed at 694339e if that name's directory leader was short too. It now creates 64.
+  Since all three machines can be short, a second scenario has six, and requires that some of the same names succeed elsewhere. Both
+  fail at 694339e. The second one's first drafts failed at f5bc72c as well: one did not wait for a lasting shortage, and one
+  used a follower of the short machine as "elsewhere".
+- The controller scenario paused a fixed site. If that held two voters of the catalog, the change could not be saved, and the
+  timeout named no machine. It now pauses a site that leaves the catalog a quorum, with the same assertions.
+
 ## Tests that their authors changed after a failure
 
 | Test | Change | Verdict |
@@ -172,3 +232,4 @@ restart, while Python senders got acknowledgements. The check is unchanged: the 
 | `StorageFaultTest` | Disk limit 640 KiB instead of 256 KiB, checked 30 times instead of once | Weaker bound, following a deliberate change of the snapshot interval; still finds unbounded growth |
 | `AdmissionTest` | Drops assignments for each machine in turn instead of for all, where `setController` now waits | As strict; `ControllerChangeTest` covers the wait |
 | `ScaleTest` | Counts idle frames over two whole periods instead of 10 s | As strict |
+| `TrafficRetentionTest` | Allows two sweeps between moves, in 40 rounds, instead of 24 s in 4 rounds | The old bound was wrong, since a move may miss a sweep. The new one found 6 of 7 planted bugs, including the loss of every tenth sweep, which the old one missed. It accepted moves slowed by 700 ms a chunk, whose missed sweeps it does not count. With an added bound of 16 s on the mean, it finds all 7. |
