@@ -64,3 +64,9 @@ heap, because a data shard cannot refuse a creation that the directory has logge
 
 The question is an installation without mailboxes, which release 0.2.0 answers with success. A new request would have closed
 its connection.
+
+## The briefcase limit
+
+A fifth of the heap allowed for four copies, but a shortage lasts down to two thirds, and a move followed by a replace held
+230 MiB for a 51 MiB briefcase. With five clusters on six to eight cores, 22 of 29 runs suspended the group, and 4 ran out of memory.
+At an eighth, 25 of 25 pass. We did not trace the copies or try to remove one.

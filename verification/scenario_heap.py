@@ -54,14 +54,14 @@ class HeapScenario(SmallHeapTestCase):
         suspended = self.run_script(f"waitUntilHandled('{mailbox}', {{ onSuspended: 'report' }})")
         self.assertEqual(["heap" in group["error"]["message"] for group in suspended], [True], suspended)
 
-    def test_a_briefcase_stops_at_a_fifth_of_the_heap(self):
+    def test_a_briefcase_stops_at_an_eighth_of_the_heap(self):
         self.run_script(
             """createMailbox('box', { ...target, groups: [growing, counter], params: { length: 1 << 20 } });
                sendNumbered(['box'], 80)"""
         )
         self.assert_suspended("box")
         size = self.run_script("describeMailbox('box').groups.find(({ name }) => name === 'growing').briefcaseBytes")
-        self.assertTrue(0.9 * HEAP_BYTES / 5 < size <= HEAP_BYTES / 5, size)
+        self.assertTrue(0.9 * HEAP_BYTES / 8 < size <= HEAP_BYTES / 8, size)
         self.assert_other_mailboxes_serve()
         self.reboot_cluster()
         self.run_script("moveMailbox('box', { machine: 'machine-1' })")

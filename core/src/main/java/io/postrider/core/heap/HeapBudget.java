@@ -49,6 +49,17 @@ public final class HeapBudget {
     }
 
     /**
+     * Like {@link #reserveSpace}, with a lower limit: a node may hold a briefcase in the replicas of a move's two shards, in
+     * a worker, in a commit and in a response at the same time, and these five copies must not cause a shortage.
+     */
+    public @Nullable String reserveBriefcaseSpace(long previousByteCount, long byteCount) {
+        long maxBytes = maxHeapBytes / 8;
+        return byteCount > Math.max(previousByteCount, maxBytes)
+                ? "the limit on this node is " + maxBytes + " bytes, an eighth of its heap"
+                : reserveSpace(previousByteCount, byteCount);
+    }
+
+    /**
      * Returns null if one briefcase, or one collection of timers, channels or subscriptions, may change its size to
      * {@code byteCount}, and otherwise the reason. During a shortage the largest are refused first.
      */
@@ -76,7 +87,6 @@ public final class HeapBudget {
         return outboxes.computeShareBytes(maxHeapBytes / 32);
     }
 
-    /** A node may hold a briefcase encoded, decoded, in a move and in a response at the same time. */
     private long getMaxStateBytes() {
         return maxHeapBytes / 5;
     }

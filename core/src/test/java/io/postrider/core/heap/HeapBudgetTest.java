@@ -11,7 +11,14 @@ class HeapBudgetTest {
     private final HeapBudget budget = new HeapBudget(1000 * MIB, () -> liveBytes);
 
     @Test
-    void oneBriefcaseMayTakeAFifthOfTheHeapAndMayAlwaysShrink() {
+    void oneBriefcaseMayTakeAnEighthOfTheHeapAndALargerOneMayKeepItsSize() {
+        assertThat(budget.reserveBriefcaseSpace(0, 125 * MIB)).isNull();
+        assertThat(budget.reserveBriefcaseSpace(0, 125 * MIB + 1)).contains("an eighth of its heap");
+        assertThat(budget.reserveBriefcaseSpace(200 * MIB, 200 * MIB)).isNull();
+    }
+
+    @Test
+    void oneCollectionMayTakeAFifthOfTheHeapAndMayAlwaysShrink() {
         assertThat(budget.reserveSpace(0, 200 * MIB)).isNull();
         assertThat(budget.reserveSpace(0, 200 * MIB + 1)).contains("a fifth of its heap");
         liveBytes = 900 * MIB;

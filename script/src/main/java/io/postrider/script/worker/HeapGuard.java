@@ -25,7 +25,7 @@ public final class HeapGuard {
     public static void checkBriefcaseGrowth(long previousByteCount, long byteCount) {
         String reason = byteCount <= MAX_EXEMPT_BRIEFCASE_BYTES && previousByteCount <= MAX_EXEMPT_BRIEFCASE_BYTES
                 ? null
-                : BUDGET.reserveSpace(previousByteCount, byteCount);
+                : BUDGET.reserveBriefcaseSpace(previousByteCount, byteCount);
         if (reason != null) {
             throw new LimitExceededException("briefcase cannot grow to " + byteCount + " bytes: " + reason);
         }
