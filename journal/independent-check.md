@@ -196,7 +196,7 @@ That run had no `recover`, full disk, packet loss or clock jump, and no attach e
 | | Finding | Cause | Resolution |
 |---|---|---|---|
 | F1 | A node with a heap shortage got new mailboxes. | Only the leader of the name's directory shard checked its heap. | Fixed in f5bc72c; see [heap-budget.md](heap-budget.md). |
-| F2 | A 51 MiB briefcase, just under the limit of a 256 MiB heap, is moved after a reboot, and its group is replaced. A brief shortage suspends the group, or the destination halts with `OutOfMemoryError`. | The heap held 230 MiB of live data. Probably copies of the briefcase: the limit allows for four, which exceed the two thirds of a shortage. | Open. Nothing was lost: after `resumeGroup` the result was always exact. The scenario is unchanged. |
+| F2 | A 51 MiB briefcase, just under the limit of a 256 MiB heap, is moved after a reboot, and its group is replaced. A brief shortage suspends the group, or the destination halts with `OutOfMemoryError`. | The heap held 230 MiB of live data. Probably copies of the briefcase: the limit allows for four, which exceed the two thirds of a shortage. | Fixed in e149ac4, which lowers the limit to an eighth of the heap. Nothing was lost: after `resumeGroup` the result was always exact. |
 
 | Runs of the F2 scenario | Clusters on 6 to 8 cores | Runs | Failed | With `OutOfMemoryError` |
 |---|---|---|---|---|
@@ -204,6 +204,7 @@ That run had no `recover`, full disk, packet loss or clock jump, and no attach e
 | f5bc72c | 5 | 29 | 22 | 4; `status` showed the node down in 2 |
 | 694339e | 5 | 6 | 4 | 0 |
 | 2e2546d | 5 | 5 | 2 | 1 |
+| e149ac4, with a 31 MiB briefcase | 5 | 20 | 0 | 0 |
 
 A review of the fix for F1 found no error. A node of 0.2.0 logs the empty installation as a no-op and answers with success. The
 probe's 2 s include its wait behind 32 other calls, so a bulk creation over very many shards can miss a shortage; this was
@@ -217,6 +218,49 @@ Checks that were wrong:
   used a follower of the short machine as "elsewhere".
 - The controller scenario paused a fixed site. If that held two voters of the catalog, the change could not be saved, and the
   timeout named no machine. It now pauses a site that leaves the catalog a quorum, with the same assertions.
+
+## Fifth pass: the final commit
+
+Another model that had written none of the code repeated the check at e149ac4. All 25 scenarios passed at the first attempt.
+
+| Commit | Cluster | Faults | Messages | Moves | Violations |
+|---|---|---|---|---|---|
+| 2e2546d, then e149ac4 | Local, old clients | A rolling upgrade with 12 restarts | 105,951 | 4,623 | 0 |
+| e149ac4 | 6 two-core machines in 3 sites, 12 nodes, TLS | 13 in 620 s | 7,737,872 | 4,376 | 0 |
+
+The faults were those of the fourth pass, with the WAN pause last. The destroyed machine was away for 43 s. The machines
+were new, so the two runs do not compare speed. Again there was no `recover`, full disk, packet loss or clock jump, and no
+attach ended as `notApplied`. No node logged an error.
+
+| Fault | Acknowledgement, s | Move, s |
+|---|---|---|
+| SIGKILL | 3.1 | 13.7 |
+| A pause; one `flush` took 7.2 s | 5.9 | 4.6 |
+| An isolated machine | 2.8 | 4.8 |
+| A machine that cannot send | 4.4 | 3.7 |
+| WAN without a fault | 1.7 | 3.3 |
+| WAN, power loss of one machine | 3.1 | 20.4 |
+| WAN, a machine that cannot receive | 4.3 | 18.5 |
+| WAN, power loss of a site for 18 s (an outage of 43 s) | 34.0 | 39.4 |
+| WAN, SIGKILL | 2.5 | 20.4 |
+| Power loss of all machines (an outage of 38 s) | 22.1 | 21.5 |
+| A seed destroyed and replaced | 3.9 | 11.6 |
+| A drain | 2.6 | 1.4 |
+| The drained machine rejoins with an empty disk | 3.0 | 19.9 |
+| WAN, a pause | 5.4 | 9.1 |
+
+### A briefcase above the new limit
+
+Release 0.2.0 can have written a briefcase that exceeds an eighth of the heap. A one-off test with a 256 MiB heap wrote a
+briefcase, rebooted into e149ac4, and then overwrote a field, shrank one, moved the mailbox, replaced the group, read it and grew it by one byte.
+
+| Briefcase | Written by | Runs | Growth | With `OutOfMemoryError` |
+|---|---|---|---|---|
+| 31 MiB | e149ac4 | 27 | Allowed | 0 |
+| 40 MiB | 2e2546d | 19 | Refused | 1: the destination halted |
+
+Every read was correct. So F2 remains possible for such a briefcase, unless the heap is raised before the upgrade, as the
+changelog asks.
 
 ## Tests that their authors changed after a failure
 
@@ -233,3 +277,6 @@ Checks that were wrong:
 | `AdmissionTest` | Drops assignments for each machine in turn instead of for all, where `setController` now waits | As strict; `ControllerChangeTest` covers the wait |
 | `ScaleTest` | Counts idle frames over two whole periods instead of 10 s | As strict |
 | `TrafficRetentionTest` | Allows two sweeps between moves, in 40 rounds, instead of 24 s in 4 rounds | The old bound was wrong, since a move may miss a sweep. The new one found 6 of 7 planted bugs, including the loss of every tenth sweep, which the old one missed. It accepted moves slowed by 700 ms a chunk, whose missed sweeps it does not count. With an added bound of 16 s on the mean, it finds all 7. |
+| `scenario_heap`, the briefcase limit | Expects 90 to 100% of an eighth of the heap instead of a fifth | As strict for the new documented limit: all later assertions are unchanged, and it fails at f5bc72c. It no longer moves a briefcase of a fifth; see [above](#a-briefcase-above-the-new-limit). |
+| `scenario_heap`, the shortage | Creates 64 names instead of one, after five consecutive reports of the shortage instead of one; adds a case with six machines | Stricter on names: both cases fail at 694339e. Weaker on timing: it does not check that creations stop within a second. |
+| `scenario_controllers` | Pauses a site that leaves the catalog a quorum, instead of a fixed one | As strict: the assertions are the same, and the promise applies only to a change that the catalog saved. |
