@@ -102,3 +102,18 @@ three alternating runs on each:
 - That experiment ran on B, whose disk never slowed and gave `dd` 2.0 to 3.5 GB/s on 15 GB. The smaller log took 11 GB, wrote 10%
   more and cost 5% more CPU. Whether it would help on A is unknown.
 - On B the limit is the CPU: 10.4 to 10.9 of 12 cores.
+
+Six searches per handler language on two more machines all ended at 3,000,000 to 3,800,000 messages/s, like those of release 0.2.0.
+"The host did not throttle" was therefore true of one machine only. A search that we traced showed two states of the disk:
+
+| State | Requests per second | Time per request | Time per flush | GB/s |
+|---|---|---|---|---|
+| Fast | 10,000-13,000 | 0.2 ms | 0.1 ms | 1.6-2.1, at 60 to 80% busy |
+| Slow | 1,300-3,000 | 4-13 ms | 2-10 ms | 1.1-1.8, at 100% busy |
+
+The slow state had no reads and no discards. It began about 30 s after the load, also at a fixed rate, which is the age at which Linux
+writes back dirty pages. `dd` on 15 GB likewise fell from 3.0 to 2.0 GB/s after 36 s. We cannot see the host, so this is a guess, and
+it does not explain the whole gap to `dd`. The log was still growing onto new blocks during the slow state.
+
+Only fewer bytes would help on such a disk. Shorter run headers would save 7%, and need a new log command. Writing bodies on two
+replicas only would save almost a third, and was rejected without a trial: the loss of one disk would leave a single copy.
