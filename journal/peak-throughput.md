@@ -115,5 +115,5 @@ The slow state had no reads and no discards. It began about 30 s after the load,
 writes back dirty pages. `dd` on 15 GB likewise fell from 3.0 to 2.0 GB/s after 36 s. We cannot see the host, so this is a guess, and
 it does not explain the whole gap to `dd`. The log was still growing onto new blocks during the slow state.
 
-Only fewer bytes would help on such a disk. Shorter run headers would save 7%, and need a new log command. Writing bodies on two
+Fewer bytes would help on such a disk. Shorter run headers would save 7%, and need a new log command. Writing bodies on two
 replicas only would save almost a third, and was rejected without a trial: the loss of one disk would leave a single copy.
