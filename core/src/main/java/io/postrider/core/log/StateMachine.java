@@ -19,6 +19,11 @@ public interface StateMachine {
     /** Entries that were proposed and not yet applied may still apply, without their attachments. */
     void onLeadershipLost();
 
+    /** Returns the last index at which the state was unusually small, or 0. */
+    default long getCheckpointIndex() {
+        return 0;
+    }
+
     /** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
     SnapshotSource beginSnapshot();
 

@@ -33,6 +33,7 @@ public final class DataShard implements ShardService {
     private CommandApplier applier;
     private @Nullable ReplicatedLog log;
     private @Nullable ShardLeader leader;
+    private long checkpointIndex;
 
     public DataShard(ShardContext context) {
         this.context = context;
@@ -47,11 +48,18 @@ public final class DataShard implements ShardService {
 
     @Override
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
-        if (attachment instanceof EntryBuffer.Proposal proposal) {
-            applier.applyEntry(proposal.entry(), term, proposal.callbacks());
-        } else {
-            applier.applyEntry(LogEntry.CODEC.decode(entry), term, List.of());
+        EntryBuffer.Proposal proposal = attachment instanceof EntryBuffer.Proposal attached
+                ? attached
+                : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of());
+        applier.applyEntry(proposal.entry(), term, proposal.callbacks());
+        if (proposal.entry().commands().isEmpty()) {
+            checkpointIndex = index;
         }
+    }
+
+    @Override
+    public long getCheckpointIndex() {
+        return checkpointIndex;
     }
 
     @Override

@@ -93,10 +93,19 @@ final class EntryBuffer {
         }
     }
 
+    void proposeCheckpoint() {
+        addProposal();
+        flushProposals();
+    }
+
+    private void addProposal() {
+        proposals.add(new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>()), new ArrayList<>()));
+        proposalBytes.push(COMMAND_BYTES);
+    }
+
     private void addCommand(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
         if (proposals.isEmpty() || proposalBytes.topInt() >= MAX_ENTRY_BYTES) {
-            proposals.add(new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>()), new ArrayList<>()));
-            proposalBytes.push(COMMAND_BYTES);
+            addProposal();
         }
         proposals.getLast().entry().commands().add(command);
         proposals.getLast().callbacks().add(callback);

@@ -10,7 +10,6 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.BriefcaseChange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,22 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
-    private static final int AGE_CHECK_INTERVAL_MS = 10;
 
     private final Leadership leadership;
     private final OutboxDriver outboxes;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
 
-    private final ArrayDeque<AgeCohort> ageCohorts = new ArrayDeque<>();
     private final Prefetcher prefetcher = new Prefetcher();
     private final DeferredTask dispatch;
-    private final DeferredTask ageCheck;
+    private final CommitTimer commitTimer;
     /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
     private List<Mailbox> changedMailboxes = new ArrayList<>();
-
-    /** Groups whose uncommitted runs reach the age limit at about the same time. */
-    private record AgeCohort(long deadlineMs, List<Group> groups) {}
 
     HandlerScheduler(Leadership leadership, OutboxDriver outboxes) {
         this.outboxes = outboxes;
@@ -48,10 +42,7 @@ final class HandlerScheduler {
         lanePolicy = new LanePolicy(leadership);
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
-        // Each check that finds aged runs costs a log entry.
-        int ageCheckDelayMs =
-                Math.max(AGE_CHECK_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
-        ageCheck = new DeferredTask(leadership, ageCheckDelayMs, this::commitAgedRuns);
+        commitTimer = new CommitTimer(leadership, group -> requestCommit(group, group.executedOffset));
     }
 
     void schedule(Mailbox mailbox) {
@@ -128,12 +119,7 @@ final class HandlerScheduler {
     }
 
     private void completeBatch(Lane lane) {
-        long deadlineMs =
-                leadership.getMonotonicMs() + leadership.context.settings().commitAgeMs();
-        if (ageCohorts.isEmpty() || deadlineMs - ageCohorts.getLast().deadlineMs() >= AGE_CHECK_INTERVAL_MS) {
-            ageCohorts.add(new AgeCohort(deadlineMs, new ArrayList<>()));
-            ageCheck.request();
-        }
+        commitTimer.startBatch();
         WorkBatch batch = lane.batch;
         batch.slowCodeHashes.forEach(lanePolicy::isolateCode);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
@@ -166,10 +152,7 @@ final class HandlerScheduler {
             case null -> {
                 group.executedOffset += task.runCount;
                 leadership.counters.handlerRuns += task.runCount;
-                if (!group.awaitsAgeCommit) {
-                    group.awaitsAgeCommit = true;
-                    ageCohorts.getLast().groups().add(group);
-                }
+                commitTimer.addGroup(group);
                 LanePolicy.adjustRunLimit(group, task, task.runCount);
             }
             case TaskResult.Committed committed -> {
@@ -251,18 +234,5 @@ final class HandlerScheduler {
         lanes[group.laneIndex].unload(group);
         group.runningLaneIndex = Group.NONE;
         group.executedOffset = group.proposedOffset;
-    }
-
-    private void commitAgedRuns() {
-        long nowMs = leadership.getMonotonicMs();
-        while (!ageCohorts.isEmpty() && ageCohorts.getFirst().deadlineMs() <= nowMs) {
-            for (Group group : ageCohorts.removeFirst().groups()) {
-                group.awaitsAgeCommit = false;
-                requestCommit(group, group.executedOffset);
-            }
-        }
-        if (!ageCohorts.isEmpty()) {
-            ageCheck.request();
-        }
     }
 }

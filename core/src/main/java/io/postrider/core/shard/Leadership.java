@@ -100,6 +100,11 @@ final class Leadership {
         entries.defer(command, maxCount);
     }
 
+    /** Tells the replicas that a snapshot after the commands proposed so far would be small. */
+    void proposeCheckpoint() {
+        entries.proposeCheckpoint();
+    }
+
     void execute(Runnable task) {
         context.loop().execute(() -> {
             if (!ended) {

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param term the term of the leader that decided the commands and ran the handlers
  * @param timeMs the leader's wall clock, which is the only time that the replicated state sees
+ * @param commands empty in the entry that ends a checkpoint
  */
 public record LogEntry(long term, long timeMs, List<Command> commands) {
     public static final Codec<LogEntry> CODEC = Codec.of(LogEntry.class);

@@ -18,6 +18,9 @@ public final class Compactor {
     /** Replaces {@link #LOG_BYTES_FACTOR} once the snapshot is old, because a restart reads and applies the whole log. */
     private static final int OLD_LOG_BYTES_FACTOR = 3;
 
+    /** Replaces {@link #LOG_BYTES_FACTOR} at a checkpoint, because a later snapshot would be several times as large. */
+    private static final int CHECKPOINT_LOG_BYTES_FACTOR = 5;
+
     private static final int OLD_SNAPSHOT_TICKS = 200;
     /** Shorter than the minute between the sweeps of an idle data shard. */
     private static final int IDLE_TICKS = 100;
@@ -31,6 +34,8 @@ public final class Compactor {
     private @Nullable Relocation relocation;
     private long neededIndex;
     private long storeThresholdBytes;
+    private long checkpointIndex;
+    private boolean isSnapshotAtCheckpoint;
 
     /** Keeps the replicas of a shard, and shards with equal traffic, from taking their snapshots at the same time. */
     private int jitterPercent;
@@ -95,8 +100,11 @@ public final class Compactor {
                 && stateIndex >= log.getSnapshotPosition().index()
                 && !(hasFailed && retryTickCount > 0)
                 && context.store().hasSpaceForSnapshots();
-        if (isPossible && isSnapshotDue(stateIndex)) {
+        boolean isAtCheckpoint = stateMachine.getCheckpointIndex() != checkpointIndex;
+        checkpointIndex = stateMachine.getCheckpointIndex();
+        if (isPossible && isSnapshotDue(stateIndex, isAtCheckpoint)) {
             writingTickCount = 0;
+            isSnapshotAtCheckpoint = isAtCheckpoint;
             writer = new SnapshotWriter(
                     context, stateMachine.beginSnapshot(), log.getIndex().getPosition(stateIndex), this::onWritten);
         }
@@ -127,7 +135,7 @@ public final class Compactor {
         return 2
                 * PINNED_BYTES_FACTOR
                 * Math.max(
-                        computeThresholdBytes(LOG_BYTES_FACTOR, getSnapshotBytes(), 1) / 3,
+                        computeThresholdBytes(LOG_BYTES_FACTOR, estimateRegularSnapshotBytes(), 1) / 3,
                         context.getSettings().snapshotLogBytes());
     }
 
@@ -143,7 +151,14 @@ public final class Compactor {
         return snapshot == null ? 0 : snapshot.byteCount();
     }
 
-    private boolean isSnapshotDue(long stateIndex) {
+    /** Returns the expected size of a snapshot between checkpoints. */
+    private long estimateRegularSnapshotBytes() {
+        return Math.max(
+                getSnapshotBytes(),
+                isSnapshotAtCheckpoint ? context.getSettings().snapshotLogBytes() : 0);
+    }
+
+    private boolean isSnapshotDue(long stateIndex, boolean isAtCheckpoint) {
         if (damagedIndex >= 0 && stateIndex >= damagedIndex) {
             return true;
         }
@@ -151,12 +166,17 @@ public final class Compactor {
         if (stateIndex == snapshotIndex) {
             return false;
         }
-        long thresholdBytes = computeThresholdBytes(logBytesFactor, getSnapshotBytes(), 1);
+        long thresholdBytes = computeThresholdBytes(logBytesFactor, estimateRegularSnapshotBytes(), 1);
         // A snapshot frees no segment that the busier shards of the store still need.
         long pinnedLimitBytes = isActive(stateIndex)
                 ? Math.max(PINNED_BYTES_FACTOR * thresholdBytes, storeThresholdBytes)
                 : getSnapshotBytes() + context.getSettings().maxSegmentBytes();
-        return log.getIndex().countBytes(snapshotIndex, stateIndex) > thresholdBytes * jitterPercent / 100
+        // The size of a regular snapshot says little about the size at a checkpoint.
+        long checkpointThresholdBytes =
+                computeThresholdBytes(isSnapshotAtCheckpoint ? CHECKPOINT_LOG_BYTES_FACTOR : 1, getSnapshotBytes(), 1);
+        long logBytes = log.getIndex().countBytes(snapshotIndex, stateIndex);
+        return logBytes > thresholdBytes * jitterPercent / 100
+                || (isAtCheckpoint && logBytes > checkpointThresholdBytes)
                 || log.countPinnedBytes(snapshotIndex) > pinnedLimitBytes
                 || stateIndex - snapshotIndex > MAX_ENTRY_COUNT
                 || (context.store().isDiskFull() && retryTickCount == 0);

@@ -123,6 +123,11 @@ final class HostedShard implements StateMachine {
     }
 
     @Override
+    public long getCheckpointIndex() {
+        return service.getCheckpointIndex();
+    }
+
+    @Override
     public SnapshotSource beginSnapshot() {
         return service.beginSnapshot();
     }

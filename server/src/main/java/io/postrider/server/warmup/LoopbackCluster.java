@@ -45,7 +45,7 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
 
     private static final int PAGE_BYTES = 64 << 10;
     /** With these values a small mailbox warms its destination and is copied in rounds. */
-    private static final ShardSettings SETTINGS = new ShardSettings(100, 64, 512, 60_000, 0);
+    private static final ShardSettings SETTINGS = new ShardSettings(100, 64, 512, 60_000, 0, Integer.MAX_VALUE);
 
     final Router router;
 

@@ -105,6 +105,9 @@ public final class ObservedReplica implements ShardService {
         }
         appliedIndex = index;
         service.apply(index, term, entry, attachment);
+        if (service.getCheckpointIndex() == index) {
+            node.getCluster().getCoverage().count("checkpoint");
+        }
     }
 
     @Override
@@ -120,6 +123,11 @@ public final class ObservedReplica implements ShardService {
         requireContract(leaderTerm != 0, "lost a leadership that it did not have");
         leaderTerm = 0;
         service.onLeadershipLost();
+    }
+
+    @Override
+    public long getCheckpointIndex() {
+        return service.getCheckpointIndex();
     }
 
     @Override

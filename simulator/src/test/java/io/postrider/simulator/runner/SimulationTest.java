@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.postrider.simulator.harness.Coverage;
+import io.postrider.simulator.workload.RandomSpecs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -42,6 +43,16 @@ class SimulationTest {
                         "data loss by empty disk",
                         "data loss by corrupt file",
                         "data loss by destroyed machine");
+    }
+
+    @Test
+    void seedsWithCheckpointsPass() {
+        Coverage coverage = new Coverage();
+        LongStream.range(RandomSpecs.FIRST_CHECKPOINT_SEED, RandomSpecs.FIRST_CHECKPOINT_SEED + 30)
+                .parallel()
+                .mapToObj(SimulationTest::runSeed)
+                .forEachOrdered(coverage::addAll);
+        assertThat(coverage.getSortedCounts()).containsKeys("checkpoint", "snapshot restore");
     }
 
     @Test

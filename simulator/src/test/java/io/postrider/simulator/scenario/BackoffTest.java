@@ -30,7 +30,7 @@ class BackoffTest {
         Scenario scenario = new Scenario(
                 1,
                 ClusterSpec.ofMachines(3)
-                        .withShardSettings(new ShardSettings(1, 1, 4096, 60_000, 10_000))
+                        .withShardSettings(new ShardSettings(1, 1, 4096, 60_000, 10_000, 64 << 20))
                         .withQueueLimits(100, 1 << 20, 1000));
         scenario.createMailbox("rig", scenario.getMachine(0), "check");
         SendStream stream = scenario.openStream("rig");

@@ -36,7 +36,7 @@ class DeliveryFaultsTest {
     private final Scenario scenario = new Scenario(
             1,
             ClusterSpec.ofMachines(3)
-                    .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000))
+                    .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000, 64 << 20))
                     .withQueueLimits(2000, Limits.DEFAULT.maxOutboxBytes(), IDLE_CHANNEL_SWEEPS));
     private final SimulatedCluster cluster = scenario.cluster;
     private final History history = scenario.history;

@@ -17,7 +17,7 @@ class IdleShardTest {
     private final Scenario scenario = new Scenario(
             1,
             ClusterSpec.ofMachines(3)
-                    .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000))
+                    .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000, 64 << 20))
                     .withQueueLimits(1 << 20, 1 << 20, IDLE_CHANNEL_SWEEPS));
     private final MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
     private final SendStream stream = scenario.openStream("rig");

@@ -24,7 +24,7 @@ class OutboxLimitsTest {
     private final Scenario scenario = new Scenario(
             1,
             ClusterSpec.ofMachines(3)
-                    .withShardSettings(new ShardSettings(2000, 512, 4096, 1600, 10_000))
+                    .withShardSettings(new ShardSettings(2000, 512, 4096, 1600, 10_000, 64 << 20))
                     .withQueueLimits(LIMIT_BYTES, LIMIT_BYTES, 2));
     private final SimulatedCluster cluster = scenario.cluster;
     private final MailboxHistory source = scenario.createMailbox("rig", scenario.getMachine(0), "check");

@@ -86,7 +86,12 @@ public final class Scenario {
         ShardSettings defaults = ShardSettings.DEFAULT;
         return ClusterSpec.ofMachines(machineCount)
                 .withShardSettings(new ShardSettings(
-                        defaults.commitAgeMs(), defaults.commitEventCount(), 512, defaults.sweepPeriodMs(), 0));
+                        defaults.commitAgeMs(),
+                        defaults.commitEventCount(),
+                        512,
+                        defaults.sweepPeriodMs(),
+                        0,
+                        defaults.checkpointBytes()));
     }
 
     private static List<String> listSteps(int shardId, Slice entry) {

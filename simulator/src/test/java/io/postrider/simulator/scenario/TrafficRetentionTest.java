@@ -19,7 +19,8 @@ class TrafficRetentionTest {
 
     private final Scenario scenario = new Scenario(
             1,
-            ClusterSpec.ofMachines(3).withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000)));
+            ClusterSpec.ofMachines(3)
+                    .withShardSettings(new ShardSettings(2000, 512, 4096, SWEEP_PERIOD_MS, 10_000, 64 << 20)));
     private final MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
     private final SendStream stream = scenario.openSender(null).getStream("rig");
 

@@ -1,0 +1,116 @@
+package io.postrider.core.shard;
+
+import io.postrider.core.mailbox.Group;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the runs without effects are committed: at their age limit, or at a checkpoint.
+ *
+ * <p>The messages of such runs are most of a busy shard's snapshot. At a checkpoint all groups commit, and the replicas then
+ * take their snapshots. Small snapshots allow a short log. See journal/checkpoints.md.
+ */
+final class CommitTimer {
+    private static final int COHORT_INTERVAL_MS = 10;
+
+    /** Spreads the commits of a checkpoint, so that new messages do not wait behind them. */
+    private static final int CHECKPOINT_COHORT_SIZE = 1024;
+
+    /** Lets the commits of a checkpoint's last cohort reach the log before its end. */
+    private static final int CHECKPOINT_END_DELAY_MS = 20;
+
+    private final Leadership leadership;
+    private final ShardSettings settings;
+    private final Consumer<Group> commitRequester;
+    private final ArrayDeque<Cohort> cohorts = new ArrayDeque<>();
+    private final DeferredTask deadlineCheck;
+    private @Nullable Cohort lastCheckpointCohort;
+    private long period;
+    private long periodStartBytes;
+
+    /** Groups that commit at about the same time. */
+    private record Cohort(long deadlineMs, List<Group> groups) {}
+
+    CommitTimer(Leadership leadership, Consumer<Group> commitRequester) {
+        this.leadership = leadership;
+        this.commitRequester = commitRequester;
+        settings = leadership.context.settings();
+        // Each check that finds aged runs costs a log entry.
+        int delayMs =
+                Math.max(COHORT_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
+        deadlineCheck = new DeferredTask(leadership, delayMs, this::commitDueRuns);
+        periodStartBytes = leadership.counters.acceptedBytes;
+    }
+
+    /** Sets the deadline for the groups that are added next. */
+    void startBatch() {
+        long deadlineMs = leadership.getMonotonicMs() + settings.commitAgeMs();
+        if (cohorts.isEmpty() || deadlineMs - cohorts.getLast().deadlineMs() >= COHORT_INTERVAL_MS) {
+            cohorts.add(new Cohort(deadlineMs, new ArrayList<>()));
+            deadlineCheck.request();
+        }
+    }
+
+    void addGroup(Group group) {
+        if (!group.awaitsAgeCommit) {
+            group.awaitsAgeCommit = true;
+            cohorts.getLast().groups().add(group);
+        }
+    }
+
+    private void commitDueRuns() {
+        long nowMs = leadership.getMonotonicMs();
+        if (finishPeriod(nowMs) >= settings.checkpointBytes() && lastCheckpointCohort == null) {
+            startCheckpoint(nowMs);
+        }
+        while (!cohorts.isEmpty() && cohorts.getFirst().deadlineMs() <= nowMs) {
+            Cohort cohort = cohorts.removeFirst();
+            for (Group group : cohort.groups()) {
+                group.awaitsAgeCommit = false;
+                commitRequester.accept(group);
+            }
+            if (cohort == lastCheckpointCohort) {
+                lastCheckpointCohort = null;
+                leadership.schedule(CHECKPOINT_END_DELAY_MS, leadership::proposeCheckpoint);
+            }
+        }
+        if (!cohorts.isEmpty()) {
+            deadlineCheck.request();
+        }
+    }
+
+    /** Returns the bytes accepted in the period that has just ended, or 0 if it continues. */
+    private long finishPeriod(long nowMs) {
+        // The golden ratio spreads the phases of any range of shard ids evenly.
+        long phaseMs = (long) (0.618 * leadership.context.shardId() * settings.commitAgeMs());
+        long currentPeriod = Math.floorDiv(nowMs + phaseMs, settings.commitAgeMs());
+        if (currentPeriod == period) {
+            return 0;
+        }
+        long byteCount = leadership.counters.acceptedBytes - periodStartBytes;
+        period = currentPeriod;
+        periodStartBytes += byteCount;
+        return byteCount;
+    }
+
+    /** Moves every deadline forward. */
+    private void startCheckpoint(long nowMs) {
+        List<Cohort> previousCohorts = List.copyOf(cohorts);
+        cohorts.clear();
+        long groupCount = 0;
+        for (Cohort previous : previousCohorts) {
+            for (Group group : previous.groups()) {
+                long delayMs = groupCount++ / CHECKPOINT_COHORT_SIZE * COHORT_INTERVAL_MS;
+                long deadlineMs = Math.min(previous.deadlineMs(), nowMs + delayMs);
+                if (cohorts.isEmpty() || cohorts.getLast().deadlineMs() != deadlineMs) {
+                    cohorts.add(new Cohort(deadlineMs, new ArrayList<>()));
+                }
+                cohorts.getLast().groups().add(group);
+            }
+        }
+        lastCheckpointCohort = cohorts.peekLast();
+    }
+}
