@@ -4,6 +4,7 @@ import io.postrider.bench.cluster.Processes;
 import io.postrider.bench.load.Futures;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.peer.PeerTraffic;
+import io.postrider.server.local.Directories;
 import io.postrider.server.process.NodeLauncher;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,8 +34,14 @@ final class KafkaCluster implements AutoCloseable {
     static final String OUTPUT_TOPIC = "output";
 
     private static final int NODE_COUNT = 3;
-    /** Bounds the disk use. It must exceed the largest backlog. */
-    private static final long INPUT_RETENTION_BYTES = 1_500_000_000;
+    /**
+     * Bounds the disk use. Retention also deletes unread records, so it must exceed the largest backlog, which is one
+     * trial, because the generator drains after each. The busiest partition gets 9.7% of the records of about 113 bytes,
+     * so this holds 45,000,000 messages: 14 s at 3,200,000 per second, even if Streams handles none.
+     */
+    private static final long INPUT_RETENTION_BYTES = 6_000_000_000L;
+    /** Logs, at level INFO, that a consumer's position is out of range and is being reset. */
+    private static final String OFFSET_RESET_LOGGER = "org.apache.kafka.clients.consumer.internals.FetchCollector";
 
     private static final long START_TIMEOUT_MICROS = 120 * RunClock.SECOND;
     private static final String COMMON_JVM_OPTIONS = "-XX:+UseTransparentHugePages -XX:-UsePerfData"
@@ -43,7 +50,8 @@ final class KafkaCluster implements AutoCloseable {
     private static final String BROKER_JVM_OPTIONS =
             "-Xms1500m -Xmx1500m -XX:+AlwaysPreTouch -XX:G1HeapRegionSize=16m -XX:MaxGCPauseMillis=20";
     private static final String STREAMS_JVM_OPTIONS = "-Xms2g -Xmx2g -Xmn1400m -XX:+AlwaysPreTouch"
-            + " -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:+UseCompactObjectHeaders";
+            + " -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:+UseCompactObjectHeaders"
+            + " -Dorg.slf4j.simpleLogger.log." + OFFSET_RESET_LOGGER + "=info";
 
     private final Path directory;
     private final String cpus;
@@ -109,6 +117,31 @@ final class KafkaCluster implements AutoCloseable {
                 .map(Process::toHandle)
                 .mapToDouble(Processes::readCpuSeconds)
                 .sum();
+    }
+
+    /** Returns the first offset reset and the first error in the log of each Streams instance. */
+    List<String> listLoggedFailures() throws IOException {
+        List<String> failures = new ArrayList<>();
+        for (int node = 0; node < NODE_COUNT; node++) {
+            List<String> lines = Files.readAllLines(directory.resolve("streams-" + node + ".log"));
+            lines.stream()
+                    .filter(line -> line.contains("is out of range for partition " + INPUT_TOPIC))
+                    .findFirst()
+                    .ifPresent(line -> failures.add("retention deleted unread input; raise INPUT_RETENTION_BYTES from "
+                            + INPUT_RETENTION_BYTES + ": " + line));
+            lines.stream()
+                    .filter(line -> line.contains("] ERROR "))
+                    .findFirst()
+                    .ifPresent(line -> failures.add("Streams logged an error: " + line));
+        }
+        return failures;
+    }
+
+    /** Deletes the topics' files and keeps the processes' logs. Call it after {@link #close}. */
+    static void deleteBrokerData(Path directory) throws IOException {
+        for (int node = 0; node < NODE_COUNT; node++) {
+            Directories.deleteTree(directory.resolve("broker-" + node));
+        }
     }
 
     @Override

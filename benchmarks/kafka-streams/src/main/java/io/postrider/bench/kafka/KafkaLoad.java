@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,13 +34,18 @@ final class KafkaLoad implements AutoCloseable {
     KafkaLoad(String bootstrapServers, int keyCount, long seed, Gate gate) {
         List<List<KeyChannel>> channelsByThread = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(seed);
+        Callback errorCallback = (metadata, error) -> {
+            if (error != null) {
+                gate.addViolation("a send to input partition " + metadata.partition() + " failed: " + error);
+            }
+        };
         for (int senderId = 0; senderId < PeerTraffic.SENDER_COUNT; senderId++) {
             KafkaProducer<byte[], byte[]> producer = createProducer(bootstrapServers);
             SplittableRandom senderRandom = random.split();
             producers.add(producer);
             channelsByThread.add(
                     IntStream.iterate(senderId, key -> key < keyCount, key -> key + PeerTraffic.SENDER_COUNT)
-                            .mapToObj(key -> new KeyChannel(key, producer, senderRandom))
+                            .mapToObj(key -> new KeyChannel(key, producer, errorCallback, senderRandom))
                             .toList());
         }
         generator = new LoadGenerator(channelsByThread, ZipfTraffic.createStationary(keyCount), 1, seed, gate);
@@ -97,16 +103,18 @@ final class KafkaLoad implements AutoCloseable {
 
     private static final class KeyChannel extends LoadChannel {
         private final KafkaProducer<byte[], byte[]> producer;
+        private final Callback errorCallback;
         private final SplittableRandom random;
 
-        KeyChannel(int key, KafkaProducer<byte[], byte[]> producer, SplittableRandom random) {
+        KeyChannel(int key, KafkaProducer<byte[], byte[]> producer, Callback errorCallback, SplittableRandom random) {
             super(key, key);
             this.producer = producer;
+            this.errorCallback = errorCallback;
             this.random = random;
         }
 
         @Override
-        @SuppressWarnings("FutureReturnValueIgnored") // A lost message shows in the count of its key's next output.
+        @SuppressWarnings("FutureReturnValueIgnored") // Both callbacks report errors.
         protected void sendMessage(long intendedMicros, OutputRequest output, @Nullable AckCallback callback) {
             byte[] value = new byte[PeerTraffic.MESSAGE_BYTES];
             random.nextBytes(value);
@@ -119,7 +127,7 @@ final class KafkaLoad implements AutoCloseable {
             byte[] key = Arrays.copyOf(value, Integer.BYTES);
             producer.send(
                     new ProducerRecord<>(KafkaCluster.INPUT_TOPIC, Payloads.getPartition(key), key, value),
-                    callback == null ? null : (_, error) -> callback.onResult(error));
+                    callback == null ? errorCallback : (_, error) -> callback.onResult(error));
         }
     }
 }

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +81,25 @@ public final class KafkaStreamsBenchmark implements Callable<Integer> {
                         .measureRate(rate, initialRate, warmUpSeconds, durationSeconds);
                 load.getGenerator().checkOutputs();
             }
+            if (!gate.isExact()) {
+                gate = prependViolations(cluster.listLoggedFailures(), gate);
+            }
         }
-        Directories.deleteTree(directory);
+        if (gate.isExact()) {
+            Directories.deleteTree(directory);
+        } else {
+            KafkaCluster.deleteBrokerData(directory);
+            Progress.printLine("the logs of the brokers and Streams instances are in %s", directory);
+        }
         report.printResult(new PrintWriter(System.out, true, StandardCharsets.UTF_8), json, seed, gate);
         return gate.isExact() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** A gate keeps only its first violations, so the causes must precede the sequence gaps. */
+    private static Gate prependViolations(List<String> causes, Gate gate) {
+        Gate combinedGate = new Gate();
+        causes.forEach(combinedGate::addViolation);
+        gate.listViolations().forEach(combinedGate::addViolation);
+        return combinedGate;
     }
 }
