@@ -63,7 +63,7 @@ A model that had written none of them read the changes from `2e2546d` to `b7b03c
 | A 0.2.0 node closes its connection on `ReleaseLostName` or `QueryMailbox`, and the caller repeated them without end. | They fail at the first disconnect. | `ClusterClientTest`, with a model of the old node |
 
 Logging refusals would be exact, but 0.2.0 followers cannot decode a new command. Reporting every refusal of a retransmitted
-call as `unknown` would do that to each slow veto.
+call as `unknown` would do that to each slow veto. See [refusal-outcome.md](refusal-outcome.md) for the final design.
 
 | Source | Read | Result |
 |---|---|---|
@@ -80,7 +80,6 @@ files, were not split: the first is one state machine whose fields are prefetche
 
 ## Left as it is
 
-- A copy of a refused create or attach is checked anew by a later leader. It must stay in the network across a move or a change of leader.
 - `RunMonitor` ends a run with a release store and then reads the stop request, which the processor may reorder. A Java run that
   ends within nanoseconds of its stop can leave the interrupt to the next run, which may fail and is retried. This was not
   observed. A fence would cost every run.

@@ -54,8 +54,7 @@ final class OperationServer {
                 needsBarrier |= !items.stream().allMatch(evaluator::toleratesStaleState);
                 onStepDone.run();
             } else {
-                admission.admitItems(
-                        group.operation(), items, admitted -> proposeChange(group.operation(), admitted, onStepDone));
+                admitChange(group.operation(), items, onStepDone);
             }
         }
         if (needsBarrier) {
@@ -74,11 +73,20 @@ final class OperationServer {
         }
     }
 
+    private void admitChange(Operation operation, List<Item> items, Runnable onDone) {
+        admission.admitItems(operation, items, admitted -> {
+            if (!admitted.isEmpty()) {
+                proposeChange(operation, admitted, onDone);
+            } else if (operation.reportsOutcome() && items.stream().anyMatch(item -> item.result instanceof Failure)) {
+                // A deposed leader must not refuse a request of which its successor has applied a copy.
+                leadership.log.confirmLeadership(onDone);
+            } else {
+                onDone.run();
+            }
+        });
+    }
+
     private void proposeChange(Operation operation, List<Item> items, Runnable onDone) {
-        if (items.isEmpty()) {
-            onDone.run();
-            return;
-        }
         List<DataRequest.Item> requests =
                 items.stream().map(item -> item.request).toList();
         leadership.propose(

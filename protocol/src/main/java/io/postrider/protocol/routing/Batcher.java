@@ -57,7 +57,7 @@ abstract class Batcher<K, T> {
     /** Delivers the result at {@code index} of {@code response} to an item that was not cancelled. */
     abstract void deliverResult(T item, int index, Response response);
 
-    final PendingItem addItem(K key, T item) {
+    final Entry addItem(K key, T item) {
         Lane lane = lanes.computeIfAbsent(key, Lane::new);
         Entry entry = new Entry(item);
         lane.queue.add(entry);
@@ -85,6 +85,7 @@ abstract class Batcher<K, T> {
         private @Nullable Batch batch;
         private boolean dispatched;
         private boolean finished;
+        private boolean hasUnresolvedCopy;
 
         private Entry(T item) {
             this.item = item;
@@ -95,9 +96,15 @@ abstract class Batcher<K, T> {
             return dispatched;
         }
 
+        /** Returns {@link ShardCall#hasUnresolvedCopy} as of the item's result or cancellation. */
+        boolean hasUnresolvedCopy() {
+            return hasUnresolvedCopy;
+        }
+
         @Override
         public void cancel() {
             finished = true;
+            hasUnresolvedCopy |= batch != null && batch.call instanceof ShardCall call && call.hasUnresolvedCopy();
             if (batch != null && --batch.liveCount == 0) {
                 batch.releaseSlot();
             }

@@ -88,6 +88,7 @@ public final class Locator {
         private final Consumer<@Nullable Failure> callback;
         private Cancellable step = Cancellable.NONE;
         private int retryCount;
+        private boolean hasUnresolvedCopy;
         /** Set once the name is reserved. If the mailbox is deleted before a retry, that must not create it again. */
         private boolean isReserved;
 
@@ -109,6 +110,7 @@ public final class Locator {
         }
 
         void finishAttempt(DirectoryResponse.NameResult result) {
+            hasUnresolvedCopy |= getAttempt().hasUnresolvedCopy();
             Failure failure = result.failure();
             if (result.location() != null) {
                 isReserved = true;
@@ -119,8 +121,13 @@ public final class Locator {
             if (failure != null && isRetried(failure.code())) {
                 step = Backoff.DEFAULT.scheduleRetry(loop, retryCount++, this::startAttempt);
             } else {
-                callback.accept(failure);
+                callback.accept(failure != null && hasUnresolvedCopy ? failure.withUnresolvedCopy() : failure);
             }
+        }
+
+        /** Not valid during the delay before a retry. */
+        private Batcher<?, ?>.Entry getAttempt() {
+            return (Batcher<?, ?>.Entry) step;
         }
 
         /** Only an effect has a request id, and it has no caller that could retry after a full disk. */
@@ -132,7 +139,7 @@ public final class Locator {
 
         @Override
         public boolean isInDoubt() {
-            return retryCount > 0 || ((PendingItem) step).isInDoubt();
+            return retryCount > 0 || getAttempt().isInDoubt();
         }
 
         @Override

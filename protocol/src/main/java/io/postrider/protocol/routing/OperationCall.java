@@ -18,11 +18,12 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private final RequestId requestId;
     private final Operation operation;
     private final ClusterAccess.OperationCallback callback;
-    private @Nullable PendingItem attempt;
+    private Batcher<?, ?>.@Nullable Entry attempt;
     private long resumeToken;
     private long progress;
     private int notHereCount;
     private boolean dispatched;
+    private boolean hasUnresolvedCopy;
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
 
@@ -90,6 +91,9 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 onLocated();
                 callback.onPending(advanced);
             }
+            case Failure failure
+            when hasUnresolvedCopy && operation.reportsOutcome() ->
+                callback.onResult(getMailboxId(), failure.withUnresolvedCopy());
             default -> callback.onResult(getMailboxId(), result);
         }
     }
@@ -125,6 +129,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
         if (attempt != null) {
             dispatched |= attempt.isInDoubt();
             attempt.cancel();
+            hasUnresolvedCopy |= attempt.hasUnresolvedCopy();
             attempt = null;
         }
     }

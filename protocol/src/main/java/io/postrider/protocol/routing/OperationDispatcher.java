@@ -62,7 +62,7 @@ public final class OperationDispatcher {
         shards.callShard(ShardIds.getDirectoryShard(name), new DirectoryRequest.ReleaseLostName(name), _ -> {});
     }
 
-    PendingItem enqueueCall(OperationCall call) {
+    Batcher<?, ?>.Entry enqueueCall(OperationCall call) {
         Operation operation = call.getOperation();
         // The leader holds a response while any of its items waits, so each long poll gets a request of its own.
         boolean longPoll = operation instanceof Operation.Poll

@@ -44,22 +44,7 @@ public final class ShardCaller {
     /** Also retries, with backoff, after each failure for which {@code retryCondition} holds. */
     public Cancellable callWithRetry(
             int shardId, Request request, Predicate<Failure> retryCondition, Consumer<Response> callback) {
-        CancellableSlot slot = new CancellableSlot();
-        Consumer<Response> receiver = new Consumer<>() {
-            private int retryCount;
-
-            @Override
-            public void accept(Response response) {
-                if (response instanceof Failure failure && retryCondition.test(failure)) {
-                    slot.setStep(Backoff.DEFAULT.scheduleRetry(
-                            loop, retryCount++, () -> slot.setStep(callShard(shardId, request, this))));
-                } else {
-                    callback.accept(response);
-                }
-            }
-        };
-        slot.setStep(callShard(shardId, request, receiver));
-        return slot;
+        return new RetriedCall(shardId, request, retryCondition, callback);
     }
 
     Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
@@ -88,5 +73,50 @@ public final class ShardCaller {
             routes.put(shardId, route);
         }
         return route;
+    }
+
+    private final class RetriedCall implements ShardCall {
+        private final int shardId;
+        private final Request request;
+        private final Predicate<Failure> retryCondition;
+        private final Consumer<Response> callback;
+        private ShardCall attempt;
+        private Cancellable retryTimer = Cancellable.NONE;
+        private int retryCount;
+        private boolean hasUnresolvedAttempt;
+
+        RetriedCall(int shardId, Request request, Predicate<Failure> retryCondition, Consumer<Response> callback) {
+            this.shardId = shardId;
+            this.request = request;
+            this.retryCondition = retryCondition;
+            this.callback = callback;
+            attempt = callShard(shardId, request, this::onResponse);
+        }
+
+        private void onResponse(Response response) {
+            if (response instanceof Failure failure && retryCondition.test(failure)) {
+                hasUnresolvedAttempt = hasUnresolvedCopy();
+                retryTimer = Backoff.DEFAULT.scheduleRetry(
+                        loop, retryCount++, () -> attempt = callShard(shardId, request, this::onResponse));
+            } else {
+                callback.accept(response);
+            }
+        }
+
+        @Override
+        public boolean isRetransmitted() {
+            return retryCount > 0 || attempt.isRetransmitted();
+        }
+
+        @Override
+        public boolean hasUnresolvedCopy() {
+            return hasUnresolvedAttempt || attempt.hasUnresolvedCopy();
+        }
+
+        @Override
+        public void cancel() {
+            retryTimer.cancel();
+            attempt.cancel();
+        }
     }
 }

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * {@code NotHere} or a {@code Failure}. Reads are linearizable.
  */
 public sealed interface Operation {
+    /** Returns whether a refusal tells the caller that the operation had no effect. A refused channel has no messages either way. */
+    default boolean reportsOutcome() {
+        return this instanceof Deduplicated || this instanceof Delete;
+    }
+
     /** An operation that needs a {@code RequestId}. All others take {@code RequestId.NONE}. */
     sealed interface Deduplicated extends Operation {}
 

@@ -2,9 +2,12 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.PostriderException.Outcome;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
@@ -13,6 +16,7 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -21,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The transmissions of one call get one verdict, although the reason for a refusal comes or goes between them. */
@@ -86,6 +91,51 @@ class RefusalRetryTest {
     }
 
     @Test
+    void refusedCreateIsUnknownWhileACopyCanReachALaterLeader() {
+        assertUnknownUntilCopyArrives(
+                ShardIds.getDirectoryShard("new"), () -> fixture.getOperator().createMailbox("new", Target.ANY));
+
+        assertThat(fixture.await(fixture.getOperator().describeMailbox("new"))).isPresent();
+    }
+
+    @Test
+    void refusedAttachIsUnknownWhileACopyCanReachALaterLeader() {
+        assertUnknownUntilCopyArrives(getShardId(), this::attachGroup);
+
+        assertThat(fixture.describeMailbox("rig").groups()).hasSize(1);
+    }
+
+    @Test
+    void refusedAttachIsUnknownWhileACopyCanReachAFormerShard() {
+        fixture.await(fixture.getOperator().setController(ControllerScope.CLUSTER, "allowAttach"));
+        ClusterClient mover = cluster.addClient(Role.OPERATOR).operations();
+        fixture.await(mover.moveMailbox(Selector.of("rig"), Target.ofMachine("machine-1")));
+        List<Runnable> heldRequests = holdFirstTransmission();
+
+        assertFailed(attachGroup(), ErrorCode.VETOED, Outcome.UNKNOWN);
+
+        fixture.await(mover.setController(ControllerScope.CLUSTER, null));
+        fixture.await(mover.moveMailbox(Selector.of("rig"), Target.ofMachine("machine-0")));
+        heldRequests.forEach(Runnable::run);
+        fixture.runFor(1000);
+        assertThat(fixture.describeMailbox("rig").groups()).hasSize(1);
+    }
+
+    /** A later leader may have applied an earlier copy. */
+    @Test
+    void leaderWithoutAQuorumDoesNotRefuseAnAttach() {
+        fixture.describeMailbox("rig");
+        setHeapFull(true);
+        fixture.getMachine(1).pause();
+        fixture.getMachine(2).pause();
+
+        CompletableFuture<?> attachment = attachGroup();
+        fixture.runFor(1000);
+
+        assertThat(attachment).isNotDone();
+    }
+
+    @Test
     void slowControllerCanRefuseACreateAndAnAttach() {
         setSlowController("allowCreate allowAttach");
 
@@ -95,6 +145,45 @@ class RefusalRetryTest {
 
     private CompletableFuture<?> attachGroup() {
         return fixture.getOperator().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version 1"));
+    }
+
+    private int getShardId() {
+        return fixture.describeMailbox("rig").location().shardId();
+    }
+
+    /** Delivers the first transmission of {@code call} after a refusal and two changes of the leader of {@code shardId}. */
+    private void assertUnknownUntilCopyArrives(int shardId, Supplier<CompletableFuture<?>> call) {
+        SimulatedMachine leaderMachine = cluster.findLeader(shardId).getNode().getMachine();
+        setHeapFull(true);
+        List<Runnable> heldRequests = holdFirstTransmission();
+
+        assertFailed(call.get(), ErrorCode.LIMIT_EXCEEDED, Outcome.UNKNOWN);
+
+        setHeapFull(false);
+        leaderMachine.pause();
+        fixture.runFor(5000);
+        leaderMachine.resume();
+        fixture.waitUntilSettled();
+        heldRequests.forEach(Runnable::run);
+        fixture.runFor(1000);
+    }
+
+    private List<Runnable> holdFirstTransmission() {
+        List<Runnable> heldRequests = new ArrayList<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            if (type != FrameType.REQUEST
+                    || !heldRequests.isEmpty()
+                    || !isCreateOrExecute(RequestFrame.CODEC.decode(frame))) {
+                return true;
+            }
+            heldRequests.add(delivery);
+            return false;
+        });
+        return heldRequests;
+    }
+
+    private static boolean isCreateOrExecute(RequestFrame frame) {
+        return frame.request() instanceof DataRequest.Execute || frame.request() instanceof DirectoryRequest.Create;
     }
 
     private void setSlowController(String refusedHooks) {
@@ -112,8 +201,7 @@ class RefusalRetryTest {
         cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
             if (type == FrameType.REQUEST && heldResponses.isEmpty()) {
                 RequestFrame request = RequestFrame.CODEC.decode(frame);
-                if (request.request() instanceof DataRequest.Execute
-                        || request.request() instanceof DirectoryRequest.Create) {
+                if (isCreateOrExecute(request)) {
                     callIds.add(request.callId());
                 }
             } else if (type == FrameType.RESPONSE && heldResponses.size() < 2) {
@@ -135,10 +223,14 @@ class RefusalRetryTest {
     }
 
     private void assertRefused(CompletableFuture<?> call, ErrorCode code) {
+        assertFailed(call, code, Outcome.NOT_APPLIED);
+    }
+
+    private void assertFailed(CompletableFuture<?> call, ErrorCode code, Outcome outcome) {
         cluster.waitUntil("the call ends", call::isDone);
         assertThat(call.exceptionNow()).isInstanceOfSatisfying(PostriderException.class, failure -> {
             assertThat(failure.getCode()).isEqualTo(code);
-            assertThat(failure.getOutcome()).isEqualTo(PostriderException.Outcome.NOT_APPLIED);
+            assertThat(failure.getOutcome()).isEqualTo(outcome);
         });
     }
 }
