@@ -50,9 +50,26 @@ without the reconciliation, and the sixth fails without the condition on the dir
 The black-box check then timed out in 7 of 7 runs, after requests that version 0.2.0 lacks were changed to fail on a disconnect.
 A route whose only call had failed kept its dead leader, so every retry failed too. It now forgets that leader.
 
+## Lost creations
+
+A mailbox whose creation the directory lost kept running without a name, and could not be deleted. A further round now precedes
+the other two: each shard sends its mailboxes, and a directory shard that has ever accepted data loss lists those whose names are
+free (`NameRestorer`). If it lists a stale copy, the announcement corrects that.
+
+The request can be older than a deletion. The directory therefore asks the shard whether it still serves the mailbox, and drops
+a candidate whose deletion is reported before that answer. Without either guard, one case of `ReconciliationTest` fails.
+
+| Rejected | Reason |
+|---|---|
+| Discarding the mailbox | It needs no new command, but destroys acknowledged messages on an intact shard. |
+| `ReserveNames` or `ChangeLocations` | The first assigns a new id, and the second ignores an unknown name. |
+| Restoring during the announcement | A 0.3.0 client starts that round without checking that the directory's replicas can decode `AddNames`. |
+| Taking a name from another mailbox | Either may hold acknowledged messages. |
+
 ## Open
 
-- A mailbox whose creation the directory lost keeps running without a name. Restoring the name would race with deletions.
+- A mailbox whose name belongs to another one stays without a name until that is deleted and the command is repeated.
+- If both the directory shard and a data shard have accepted data loss, a lost deletion restores its mailbox.
 - A stale copy that moves during the rounds can be missed until the command is repeated. A deleted one is then kept for good.
 - There is no reconciliation while any shard lacks a leader.
 - `status` reports neither a lost name nor a mailbox without one.

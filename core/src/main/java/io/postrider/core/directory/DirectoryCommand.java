@@ -23,5 +23,8 @@ public sealed interface DirectoryCommand {
 
     record ChangeLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryCommand {}
 
+    /** Lists installed mailboxes under those of their names that are free. Release 0.3.0 cannot decode it. */
+    record AddNames(List<NamedLocation> entries) implements DirectoryCommand {}
+
     record IncrementGeneration() implements DirectoryCommand {}
 }

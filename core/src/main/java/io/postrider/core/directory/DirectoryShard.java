@@ -45,6 +45,7 @@ public final class DirectoryShard implements ShardService {
     /** Non-null exactly while this replica leads. */
     private @Nullable CreationServer creations;
 
+    private @Nullable NameRestorer restorer;
     private int generationWaiterCount;
 
     public DirectoryShard(ShardContext context, TopologySource topology) {
@@ -81,10 +82,14 @@ public final class DirectoryShard implements ShardService {
                 responder.accept(Response.DONE);
             }
             case DirectoryRequest.ReconcileLocations reconcile -> reconcileLocations(reconcile.entries(), responder);
-            case DirectoryRequest.UpdateLocations update ->
+            case DirectoryRequest.RestoreNames restore ->
+                getLog().confirmLeadership(() -> restoreNames(restore.entries(), responder));
+            case DirectoryRequest.UpdateLocations update -> {
+                Objects.requireNonNull(restorer).withdrawCandidates(update.deleted());
                 proposeCommand(
                         new DirectoryCommand.ChangeLocations(update.moved(), update.deleted()),
                         () -> responder.accept(Response.DONE));
+            }
         }
     }
 
@@ -104,6 +109,15 @@ public final class DirectoryShard implements ShardService {
             return new NameResult(location, null);
         }
         return new NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"));
+    }
+
+    /** A directory that has lost nothing lacks only the names of deleted mailboxes. */
+    private void restoreNames(List<DirectoryRequest.NamedLocation> entries, Consumer<Response> responder) {
+        if (getLog().hasAcceptedDataLoss()) {
+            Objects.requireNonNull(restorer).restoreNames(entries, responder);
+        } else {
+            responder.accept(Response.DONE);
+        }
     }
 
     private void reconcileLocations(List<DirectoryRequest.NamedLocation> entries, Consumer<Response> responder) {
@@ -214,6 +228,7 @@ public final class DirectoryShard implements ShardService {
         generationWaiterCount = 0;
         creations = new CreationServer(context, state, getLog(), admission, this::proposeCommand);
         creations.start();
+        restorer = new NameRestorer(context.cluster(), state.getNames(), this::proposeCommand);
     }
 
     @Override
@@ -222,6 +237,8 @@ public final class DirectoryShard implements ShardService {
         lossQueries.clear();
         Objects.requireNonNull(creations).stop();
         creations = null;
+        Objects.requireNonNull(restorer).stop();
+        restorer = null;
     }
 
     @Override

@@ -87,6 +87,8 @@ final class DirectoryState {
             case DirectoryCommand.ReserveNames reservation -> reserveNames(reservation);
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
             case DirectoryCommand.IncrementGeneration _ -> counter++;
+            case DirectoryCommand.AddNames addition ->
+                addition.entries().forEach(entry -> names.addName(entry.name(), entry.location()));
             case DirectoryCommand.ChangeLocations change -> {
                 change.moved().forEach(entry -> names.raiseEpoch(entry.name(), entry.location()));
                 change.deleted()

@@ -10,6 +10,7 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ final class Reconciler {
     private static final long RETRY_DELAY_MS = 100;
 
     private final Leadership leadership;
-    private final boolean resolvesConflicts;
+    private final Round round;
     private final Set<Consumer<Response>> responders = new LinkedHashSet<>();
     private final ArrayDeque<List<NamedLocation>> batches = new ArrayDeque<>();
     /** For a mailbox id, a location in the directory whose shard has answered that it lacks the mailbox. */
@@ -44,9 +45,15 @@ final class Reconciler {
 
     private int pendingEntryCount;
 
-    Reconciler(Leadership leadership, boolean resolvesConflicts) {
+    enum Round {
+        RECLAIM_NAMES,
+        ANNOUNCE_LOCATIONS,
+        RESOLVE_CONFLICTS
+    }
+
+    Reconciler(Leadership leadership, Round round) {
         this.leadership = leadership;
-        this.resolvesConflicts = resolvesConflicts;
+        this.round = round;
     }
 
     /** A request that arrives during a run, such as a retransmission, shares that run. */
@@ -92,10 +99,14 @@ final class Reconciler {
 
     private void sendBatch(List<NamedLocation> entries) {
         int shardId = ShardIds.getDirectoryShard(entries.getFirst().name());
-        leadership.callShard(shardId, new DirectoryRequest.ReconcileLocations(entries), response -> {
-            if (!(response instanceof DirectoryResponse.ReconciledLocations locations)) {
+        DirectoryRequest request = round == Round.RECLAIM_NAMES
+                ? new DirectoryRequest.RestoreNames(entries)
+                : new DirectoryRequest.ReconcileLocations(entries);
+        leadership.callShard(shardId, request, response -> {
+            if (response instanceof Failure) {
                 leadership.schedule(RETRY_DELAY_MS, () -> sendBatch(entries));
-            } else if (resolvesConflicts) {
+            } else if (round == Round.RESOLVE_CONFLICTS
+                    && response instanceof DirectoryResponse.ReconciledLocations locations) {
                 pendingEntryCount = entries.size();
                 for (int index = 0; index < entries.size(); index++) {
                     resolveEntry(

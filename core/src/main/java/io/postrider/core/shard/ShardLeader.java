@@ -32,6 +32,7 @@ final class ShardLeader implements ShardListener {
     private final AppendServer appends;
     private final OperationServer operations;
     private final ShardReporter reporter;
+    private final Reconciler reclaimer;
     private final Reconciler announcer;
     private final Reconciler resolver;
 
@@ -48,8 +49,9 @@ final class ShardLeader implements ShardListener {
         reporter = new ShardReporter(leadership, moves);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
-        announcer = new Reconciler(leadership, false);
-        resolver = new Reconciler(leadership, true);
+        reclaimer = new Reconciler(leadership, Reconciler.Round.RECLAIM_NAMES);
+        announcer = new Reconciler(leadership, Reconciler.Round.ANNOUNCE_LOCATIONS);
+        resolver = new Reconciler(leadership, Reconciler.Round.RESOLVE_CONFLICTS);
         ShardState state = leadership.state;
         state.getMailboxes().forEach(this::onMailboxAdded);
         state.departures.values().forEach(this::onDeparted);
@@ -72,7 +74,7 @@ final class ShardLeader implements ShardListener {
     void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
             case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
-            case DataRequest.GetReport _, DataRequest.Reconcile _ -> Role.OPERATOR;
+            case DataRequest.GetReport _, DataRequest.Reconcile _, DataRequest.ReclaimNames _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
         Failure refusal = Refusals.checkRole(request, role, requiredRole);
@@ -95,6 +97,7 @@ final class ShardLeader implements ShardListener {
             }
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
             case DataRequest.QueryMailbox query -> moves.onQuery(query, responder);
+            case DataRequest.ReclaimNames _ -> reclaimer.reconcileMailboxes(responder);
             case DataRequest.Reconcile reconcile ->
                 (reconcile.resolvesConflicts() ? resolver : announcer).reconcileMailboxes(responder);
         }

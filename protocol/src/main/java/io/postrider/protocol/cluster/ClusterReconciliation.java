@@ -5,6 +5,7 @@ import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
@@ -13,8 +14,9 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
- * The last stage of {@code recover --accept-data-loss}. The directory may have lost moves too, so all data shards announce
- * their mailboxes before any of them resolves a conflict. See journal/lost-names.md.
+ * The last stage of {@code recover --accept-data-loss}. The directory may have lost creations and moves too, so all
+ * data shards reclaim their names and then announce their locations before any of them resolves a conflict. See
+ * journal/lost-names.md.
  */
 final class ClusterReconciliation implements Cancellable {
     private static final int PROBE_TIMEOUT_MS = 10_000;
@@ -34,10 +36,13 @@ final class ClusterReconciliation implements Cancellable {
     }
 
     Cancellable start() {
-        callAll(
-                reports.listReachableNodes(),
-                this::probeNode,
-                () -> reconcileShards(false, () -> reconcileShards(true, onReconciled)));
+        // A node closes its connection on a probe that it cannot decode, so the older probe comes first.
+        probeNodes(
+                new ClusterRequest.ProbeReconciliation(),
+                "0.2.0",
+                "stale mailbox copies may remain",
+                this::restoreNames,
+                onFailed);
         return this;
     }
 
@@ -47,30 +52,54 @@ final class ClusterReconciliation implements Cancellable {
         calls.clear();
     }
 
-    private Cancellable probeNode(NodeInfo node, Consumer<Response> callback) {
-        Failure failure = new Failure(
-                ErrorCode.UNAVAILABLE,
-                "every shard has a leader, but stale mailbox copies may remain: " + node.getName() + " on "
-                        + node.machine() + " is unreachable or runs version 0.2.0 or earlier."
-                        + " Upgrade all nodes and repeat the recovery");
-        return router.callNode(
-                node,
-                ShardIds.CATALOG,
-                new ClusterRequest.ProbeReconciliation(),
-                PROBE_TIMEOUT_MS,
-                response -> callback.accept(response instanceof Failure ? failure : response));
+    /** With a node of version 0.3.0, it still discards stale copies before it fails. */
+    private void restoreNames() {
+        probeNodes(
+                new ClusterRequest.ProbeNameRestoration(),
+                "0.3.0",
+                "mailboxes may lack their names",
+                () -> callShards(new DataRequest.ReclaimNames(), () -> reconcileLocations(onReconciled)),
+                failure -> reconcileLocations(() -> onFailed.accept(failure)));
     }
 
-    private void reconcileShards(boolean resolvesConflicts, Runnable onAnswered) {
+    private void reconcileLocations(Runnable onAnswered) {
+        callShards(new DataRequest.Reconcile(false), () -> callShards(new DataRequest.Reconcile(true), onAnswered));
+    }
+
+    private void probeNodes(
+            Request probe, String oldVersion, String consequence, Runnable onAnswered, Consumer<Failure> onRefused) {
+        callAll(
+                reports.listReachableNodes(),
+                (node, callback) -> {
+                    Failure failure = new Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "every shard has a leader, but " + consequence + ": " + node.getName() + " on "
+                                    + node.machine() + " is unreachable or runs version " + oldVersion
+                                    + " or earlier. Upgrade all nodes and repeat the recovery");
+                    return router.callNode(
+                            node,
+                            ShardIds.CATALOG,
+                            probe,
+                            PROBE_TIMEOUT_MS,
+                            response -> callback.accept(response instanceof Failure ? failure : response));
+                },
+                onAnswered,
+                onRefused);
+    }
+
+    private void callShards(Request request, Runnable onAnswered) {
         callAll(
                 reports.listShardIds().stream().filter(ShardIds::isDataShard).toList(),
-                (shardId, callback) ->
-                        router.callUntilAvailable(shardId, new DataRequest.Reconcile(resolvesConflicts), callback),
-                onAnswered);
+                (shardId, callback) -> router.callUntilAvailable(shardId, request, callback),
+                onAnswered,
+                onFailed);
     }
 
     private <T> void callAll(
-            List<T> targets, BiFunction<T, Consumer<Response>, Cancellable> caller, Runnable onAnswered) {
+            List<T> targets,
+            BiFunction<T, Consumer<Response>, Cancellable> caller,
+            Runnable onAnswered,
+            Consumer<Failure> onRefused) {
         calls.clear();
         pendingCallCount = targets.size();
         if (targets.isEmpty()) {
@@ -80,7 +109,7 @@ final class ClusterReconciliation implements Cancellable {
             calls.add(caller.apply(target, response -> {
                 if (response instanceof Failure failure) {
                     cancel();
-                    onFailed.accept(failure);
+                    onRefused.accept(failure);
                 } else if (--pendingCallCount == 0) {
                     onAnswered.run();
                 }

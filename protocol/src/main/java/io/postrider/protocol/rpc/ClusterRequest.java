@@ -17,7 +17,8 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, GetTopology _ -> Role.DEVICE;
-            case GetNodeReport _, CollectReports _, RecoverReplica _, ProbeReconciliation _ -> Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, RecoverReplica _, ProbeReconciliation _, ProbeNameRestoration _ ->
+                Role.OPERATOR;
             case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -49,6 +50,9 @@ public sealed interface ClusterRequest extends Request {
 
     /** Answered with {@code Done}. Version 0.2.0, which cannot apply the commands of a reconciliation, disconnects instead. */
     record ProbeReconciliation() implements ClusterRequest {}
+
+    /** Answered with {@code Done}. Version 0.3.0, whose directory cannot restore names, disconnects instead. */
+    record ProbeNameRestoration() implements ClusterRequest {}
 
     /** Answered with {@code Done} once the follower is ready to lead the addressed shard. */
     record OfferLeadership(long planVersion) implements ClusterRequest {}

@@ -72,6 +72,9 @@ public sealed interface DataRequest extends Request {
      */
     record Reconcile(boolean resolvesConflicts) implements DataRequest {}
 
+    /** Sends the shard's mailboxes to the directory in {@code RestoreNames}, and is then answered with {@code Done}. */
+    record ReclaimNames() implements DataRequest {}
+
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}
 

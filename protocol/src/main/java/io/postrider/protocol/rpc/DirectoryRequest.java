@@ -15,7 +15,7 @@ public sealed interface DirectoryRequest extends Request {
         return switch (this) {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
             case ListNames _, Create _, ReleaseLostName _ -> Role.OPERATOR;
-            case UpdateLocations _, ReconcileLocations _ -> Role.NODE;
+            case UpdateLocations _, ReconcileLocations _, RestoreNames _ -> Role.NODE;
         };
     }
 
@@ -45,6 +45,9 @@ public sealed interface DirectoryRequest extends Request {
 
     /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
     record ReconcileLocations(List<NamedLocation> entries) implements DirectoryRequest {}
+
+    /** Nodes only. After a forced recovery of this shard, lists each served mailbox whose name is free. Answered with {@code Done}. */
+    record RestoreNames(List<NamedLocation> entries) implements DirectoryRequest {}
 
     /** Removes {@code name} if its shard has lost the mailbox in a forced recovery. Answered with {@code Done} either way. */
     record ReleaseLostName(String name) implements DirectoryRequest {}

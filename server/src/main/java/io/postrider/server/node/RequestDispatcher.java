@@ -58,7 +58,8 @@ final class RequestDispatcher implements Network.Receiver {
             when shardId != ShardIds.CATALOG ->
                 responder.accept(agent.getControllers().readCopy(get.knownVersion()));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, role, responder);
-            case ClusterRequest.ProbeReconciliation _ -> responder.accept(Response.DONE);
+            case ClusterRequest.ProbeReconciliation _, ClusterRequest.ProbeNameRestoration _ ->
+                responder.accept(Response.DONE);
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,
                     ClusterRequest.OfferLeadership _,

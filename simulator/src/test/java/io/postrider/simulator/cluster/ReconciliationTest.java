@@ -8,16 +8,27 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -105,12 +116,110 @@ class ReconciliationTest {
     }
 
     @Test
-    void mailboxRemainsIfTheDirectoryLostItsCreation() {
+    void mailboxGetsItsNameBackIfTheDirectoryLostItsCreation() {
         loseChanges(() -> createMailbox(OTHER_NAME, sourceShardId), DIRECTORY_SHARD_ID);
+        assertThat(listNames()).containsExactly(NAME, OTHER_NAME);
+
         fixture.waitUntilSettled();
         loseChanges(() -> {}, sourceShardId);
-        assertThat(fixture.await(fixture.getOperator().listNames("*", 16))).containsExactly(NAME);
         assertThat(countMailboxes()).isEqualTo(2);
+
+        deleteMailbox(OTHER_NAME);
+        assertThat(countMailboxes()).isEqualTo(1);
+    }
+
+    @Test
+    void restoredNameLeadsToTheLatestOfTwoCopies() {
+        deleteMailbox(NAME);
+        fixture.runFor(1000);
+        SimulatedMachine staleDirectoryMachine = getStaleMachine(DIRECTORY_SHARD_ID);
+        List<SimulatedMachine> lostDirectoryMachines = listLostMachines(DIRECTORY_SHARD_ID);
+        staleDirectoryMachine.kill();
+        createMailbox(NAME, sourceShardId);
+
+        loseChanges(
+                () -> {
+                    moveMailbox(destinationShardId);
+                    lostDirectoryMachines.forEach(SimulatedMachine::destroy);
+                    staleDirectoryMachine.start();
+                },
+                sourceShardId);
+
+        assertThat(countMailboxes()).isEqualTo(1);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void mailboxWhoseNameIsTakenGetsItOnceItIsFree() {
+        loseChanges(
+                () -> {
+                    deleteMailbox(NAME);
+                    createMailbox(NAME, destinationShardId);
+                },
+                DIRECTORY_SHARD_ID);
+        deleteMailbox(NAME);
+        assertThat(countMailboxes()).isEqualTo(1);
+
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void lateCopiesOfARestorationDoNotListADeletedMailbox() {
+        List<Runnable> requestCopies = new ArrayList<>();
+        fixture.cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.RestoreNames) {
+                requestCopies.add(delivery);
+            }
+            return true;
+        });
+        loseChanges(() -> createMailbox(OTHER_NAME, sourceShardId), DIRECTORY_SHARD_ID);
+        deleteMailbox(OTHER_NAME);
+
+        requestCopies.forEach(Runnable::run);
+        fixture.runFor(1000);
+
+        assertThat(listNames()).containsExactly(NAME);
+    }
+
+    @Test
+    void deletionThatPrecedesADelayedPresenceResponsePreventsTheRestoration() {
+        AtomicBoolean isDeleted = new AtomicBoolean();
+        List<Long> queriedIds = new ArrayList<>();
+        fixture.cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.QueryMailbox query) {
+                queriedIds.add(query.mailboxId());
+            }
+            if (type != FrameType.RESPONSE
+                    || !(ResponseFrame.CODEC.decode(frame).response() instanceof DataResponse.MailboxPresence)) {
+                return true;
+            }
+            MailboxLocation location = new MailboxLocation(queriedIds.getFirst(), sourceShardId, 1);
+            fixture.getClient()
+                    .router()
+                    .getOperations()
+                    .executeAt(OTHER_NAME, location, RequestId.NONE, new Operation.Delete(true, true), (_, _) -> {
+                        isDeleted.set(true);
+                        delivery.run();
+                    });
+            return false;
+        });
+
+        loseChanges(() -> createMailbox(OTHER_NAME, sourceShardId), DIRECTORY_SHARD_ID);
+
+        assertThat(isDeleted).isTrue();
+        assertThat(listNames()).containsExactly(NAME);
+    }
+
+    private List<String> listNames() {
+        return fixture.await(fixture.getOperator().listNames("*", 16));
+    }
+
+    private void deleteMailbox(String name) {
+        fixture.await(fixture.getOperator().deleteMailbox(Selector.of(name), true));
     }
 
     /** Recovers each shard from a follower that was down during {@code changes}. */
