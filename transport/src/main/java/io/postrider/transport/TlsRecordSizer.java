@@ -1,6 +1,6 @@
 package io.postrider.transport;
 
-import java.util.concurrent.TimeUnit;
+import io.postrider.protocol.runtime.TcpSlowStart;
 
 /**
  * Chooses the size of one connection's TLS records. A receiver decrypts only whole records, and a full one exceeds TCP's
@@ -10,9 +10,6 @@ final class TlsRecordSizer {
     static final int SMALL_RECORD_BYTES = 4 << 10;
     static final int FULL_RECORD_BYTES = 16 << 10;
 
-    /** TCP's least retransmission timeout, after which an idle connection starts slowly again. */
-    private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private static final long SLOW_START_BYTES = 32 << 10;
 
     private long lastWriteAtNs;
@@ -20,7 +17,7 @@ final class TlsRecordSizer {
 
     /** Returns the record size for a write of {@code byteCount} bytes, and counts them. */
     int chooseRecordBytes(long byteCount, long nowNs) {
-        long precedingBytes = nowNs - lastWriteAtNs > IDLE_NS ? 0 : bytesSinceIdle;
+        long precedingBytes = nowNs - lastWriteAtNs > TcpSlowStart.IDLE_NS ? 0 : bytesSinceIdle;
         lastWriteAtNs = nowNs;
         bytesSinceIdle = precedingBytes + byteCount;
         return precedingBytes < SLOW_START_BYTES ? SMALL_RECORD_BYTES : FULL_RECORD_BYTES;

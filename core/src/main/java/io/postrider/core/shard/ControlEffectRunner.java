@@ -89,21 +89,21 @@ final class ControlEffectRunner {
         if (boundId != 0) {
             return cluster.execute(target, boundId, requestId, operation, onResult);
         }
-        Cancellable[] step = new Cancellable[1];
-        step[0] = cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
             if (result instanceof Failure) {
                 onResult.onResult(targetId, result);
                 return;
             }
-            Runnable onBound = () -> step[0] = cluster.execute(target, targetId, requestId, operation, onResult);
-            step[0] = leadership.track(complete -> {
+            Runnable onBound = () -> slot.setStep(cluster.execute(target, targetId, requestId, operation, onResult));
+            slot.setStep(leadership.track(complete -> {
                 leadership.propose(
                         new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),
                         0,
                         _ -> complete.accept(onBound));
                 return Cancellable.NONE;
-            });
-        });
-        return () -> step[0].cancel();
+            }));
+        }));
+        return slot;
     }
 }

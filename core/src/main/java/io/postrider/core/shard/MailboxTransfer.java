@@ -13,15 +13,13 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a mailbox to its reservation: all of it at first, and in each later round what has changed. */
 final class MailboxTransfer {
-    /** Fits TCP's initial window. A larger mailbox gets a round, which widens the window before the pause. */
-    static final int INITIAL_WINDOW_BYTES = 12 << 10;
-
     private static final int MAX_CHUNKS_IN_FLIGHT = 6;
     private static final long RETRY_DELAY_MS = 100;
     private static final long MAX_PRE_COPIED_OUTBOX_BYTES = 2 << 20;
@@ -83,7 +81,8 @@ final class MailboxTransfer {
     /** Returns whether the outbox has outgrown the TCP window that the rounds so far have opened for it. */
     boolean hasOutboxOutgrownWindow() {
         long outboxBytes = mailbox.getUndeliveredBytes();
-        return outboxBytes > INITIAL_WINDOW_BYTES + 2 * copiedOutboxBytes && outboxBytes <= MAX_PRE_COPIED_OUTBOX_BYTES;
+        return outboxBytes > TcpSlowStart.INITIAL_WINDOW_BYTES + 2 * copiedOutboxBytes
+                && outboxBytes <= MAX_PRE_COPIED_OUTBOX_BYTES;
     }
 
     /** Copies the current state of the mailbox, which keeps serving. */

@@ -12,6 +12,7 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -126,8 +127,9 @@ final class OutgoingMove {
             return;
         }
         int chunkBytes = leadership.context.settings().chunkBytes();
+        // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
         boolean isRemainderSmall = transfer.estimateRemainingBytes()
-                <= (roundCount == 0 ? Math.min(chunkBytes, MailboxTransfer.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
+                <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
         boolean isLinkSlow = roundCount > 0 && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
         if ((!isRemainderSmall || (isLinkSlow && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING || isSourceOverloaded()) {
@@ -170,7 +172,7 @@ final class OutgoingMove {
     }
 
     private void departIfDrained() {
-        if (areAppendsApplied && mailbox.inbox.getByteCount() <= MailboxTransfer.INITIAL_WINDOW_BYTES / 2) {
+        if (areAppendsApplied && mailbox.inbox.getByteCount() <= TcpSlowStart.INITIAL_WINDOW_BYTES / 2) {
             proposeDeparture();
             return;
         }

@@ -3,6 +3,7 @@ package io.postrider.protocol.sending;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -25,9 +26,7 @@ final class ShardSender {
     static final int FULL_BATCH_BYTES = 256 << 10;
     private static final int MAX_RUN_BYTES = 64 << 10;
     /** With its headers and the TLS records that enclose it, such a batch fits TCP's initial window. */
-    private static final int INITIAL_BATCH_BYTES = 10 << 10;
-    /** TCP's least retransmission timeout, after which an idle connection starts slowly again. */
-    private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int INITIAL_BATCH_BYTES = TcpSlowStart.INITIAL_WINDOW_BYTES - (2 << 10);
 
     private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
     private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 8;
@@ -106,7 +105,7 @@ final class ShardSender {
     }
 
     private boolean isIdle() {
-        return lastMessageCount == 0 || context.loop.getNanoTime() - lastBatchAtNs > IDLE_NS;
+        return lastMessageCount == 0 || context.loop.getNanoTime() - lastBatchAtNs > TcpSlowStart.IDLE_NS;
     }
 
     private void scheduleFlush() {
