@@ -12,10 +12,13 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a data shard. Its collections are ordered, so that equal replicas write equal snapshots. */
@@ -26,7 +29,8 @@ public final class ShardState {
     public final MessageStore store;
     public final Interner interner = new Interner();
     public final Map<Long, Reservation> reservations = new LinkedHashMap<>();
-    public final Map<Departure.Key, Departure> departures = new LinkedHashMap<>();
+    public final NavigableMap<Departure.Key, Departure> departures =
+            new TreeMap<>(Comparator.comparingLong(Departure.Key::mailboxId).thenComparingLong(Departure.Key::moveId));
     /** Deleted mailboxes that the directory may still list. */
     public final Map<Long, DirectoryRequest.NamedLocation> deletions = new LinkedHashMap<>();
 
@@ -74,9 +78,10 @@ public final class ShardState {
         if (findMailbox(mailboxId) != null) {
             return DataResponse.Presence.SERVED;
         }
+        Departure.Key departure = departures.ceilingKey(new Departure.Key(mailboxId, Long.MIN_VALUE));
         boolean isTransient = reservations.containsKey(mailboxId)
                 || deletions.containsKey(mailboxId)
-                || departures.keySet().stream().anyMatch(key -> key.mailboxId() == mailboxId);
+                || (departure != null && departure.mailboxId() == mailboxId);
         return isTransient ? DataResponse.Presence.TRANSIENT : DataResponse.Presence.ABSENT;
     }
 

@@ -9,12 +9,14 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.DataResponse.Presence;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DataResponse.RunRefusal;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ShardStateTest {
@@ -69,6 +71,17 @@ class ShardStateTest {
         assertThat(shard.createMailbox(1)).isNull();
         assertThat(shard.append(1, 1, 1))
                 .containsExactly(new RunRefusal(0, Reason.NOT_HERE, 0, new MailboxLocation(1, 11, 2)));
+    }
+
+    @Test
+    void reportsPresenceOfDepartedAndAdjacentMailboxIds() {
+        shard.createMailbox(2);
+        shard.createMailbox(4);
+        shard.execute(2, new Operation.Move(11, List.of()));
+        shard.apply(new Command.Depart(2, 0, 5));
+
+        assertThat(LongStream.rangeClosed(1, 4).mapToObj(shard.state::getPresence))
+                .containsExactly(Presence.ABSENT, Presence.TRANSIENT, Presence.ABSENT, Presence.SERVED);
     }
 
     @Test
