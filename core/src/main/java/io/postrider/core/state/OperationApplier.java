@@ -147,7 +147,9 @@ final class OperationApplier {
         if (delete.force()) {
             state.deleteMailbox(mailbox);
         } else if (suspended != null) {
-            return Failures.describeSuspension(suspended);
+            return mailbox.deleting
+                    ? Failures.describeBlockedDeletion(suspended)
+                    : Failures.describeSuspension(suspended);
         } else {
             mailbox.deleting = true;
             for (Group group : mailbox.groups) {

@@ -6,6 +6,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
@@ -82,6 +83,16 @@ class ShardStateTest {
 
         assertThat(LongStream.rangeClosed(1, 4).mapToObj(shard.state::getPresence))
                 .containsExactly(Presence.ABSENT, Presence.TRANSIENT, Presence.ABSENT, Presence.SERVED);
+    }
+
+    @Test
+    void retriedDeleteReportsThatItHasBegunAfterASuspension() {
+        Mailbox mailbox = shard.createMailbox(1, ShardFixture.createGroup("check"));
+        Operation delete = new Operation.Delete(false, true);
+        shard.execute(1, delete);
+        mailbox.groups[0].error = new HandlerError(0, "handler failed", "");
+
+        assertThat(((Failure) shard.execute(1, delete)).pending()).isTrue();
     }
 
     @Test
