@@ -81,11 +81,12 @@ class WatermarkScenario(ClusterTestCase):
         self.assert_counted("box", 20)
 
 
-class DataLossScenario(ClusterTestCase):
+class DataLossTestCase(ClusterTestCase):
+    MACHINE_COUNT = 5
     LOST_MACHINES = ["machine-0", "machine-3"]
 
     def setUp(self):
-        self.start_cluster(machine_count=5)
+        self.start_cluster(self.MACHINE_COUNT)
         self.run_script("var names = listNames('box', 100); createMailboxes(names, { groups: counter })")
         self.run_script("sendNumbered(names, 100)")
         self.assert_healthy()
@@ -98,6 +99,31 @@ class DataLossScenario(ClusterTestCase):
         self.assertEqual(process.returncode, 0, process.stderr)
         self.assertEqual(list_leaderless_shards(self.cluster.get_status()), [])
 
+
+class LostCreationScenario(DataLossTestCase):
+    # With four machines, some directory shard has its replicas on machine-1 and the lost machines.
+    MACHINE_COUNT = 4
+
+    def test_mailboxes_get_their_names_back_after_the_directory_lost_creations(self):
+        self.cluster.stop_machines(["machine-1"])
+        self.run_script("createMailboxes(listNames('late', 200), { groups: counter })")
+        self.run_script("sendNumbered(listNames('late', 200), 10)")
+        intact_names = [
+            mailbox["name"]
+            for mailbox in self.run_script("listMailboxes('late/*')")
+            if sum(replica["machine"] in self.LOST_MACHINES for replica in mailbox["replicas"]) < 2
+        ]
+        self.cluster.erase_disks(self.LOST_MACHINES)
+        self.addCleanup(self.cluster.start_nodes().wait)
+        self.run_script("sleep(10_000)")
+        self.recover_cluster()
+        # A new client has no cached location.
+        script = f"waitUntilHandled({intact_names}); getBriefcases({intact_names}, 'counter')"
+        briefcases = self.open_console(self.cluster.operator_file).run_script(script)
+        self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 10, "wrongCount": 0}))
+
+
+class DataLossScenario(DataLossTestCase):
     def assert_serves_again(self, message_count):
         self.assert_counted("box/*", message_count)
         self.run_script("moveMailbox(names, { machine: 'machine-1' }); sendNumbered(names, 10)")
