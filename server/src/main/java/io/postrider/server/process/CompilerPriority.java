@@ -78,10 +78,14 @@ final class CompilerPriority {
         MethodHandle setPriority = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("setpriority"),
                 FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+        MethodHandle getPriority = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("getpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
         try {
-            // On Linux, PRIO_PROCESS (0) selects one thread. The call fails harmlessly if its priority is already
-            // lower.
-            var _ = (int) setPriority.invokeExact(0, threadId, niceness);
+            // On Linux, PRIO_PROCESS (0) selects one thread.
+            // With CAP_SYS_NICE, setpriority could also raise its priority.
+            if ((int) getPriority.invokeExact(0, threadId) < niceness) {
+                var _ = (int) setPriority.invokeExact(0, threadId, niceness);
+            }
         } catch (Throwable failure) {
             throw new LinkageError("cannot call setpriority with nice value " + niceness, failure);
         }

@@ -21,6 +21,8 @@ class CompilerPriorityTest {
         priority.updateThreads();
         FutureTask<Integer> compiler = new FutureTask<>(() -> {
             priority.updateThreads();
+            // Only a privileged process could lower the nice value again.
+            new CompilerPriority(Map.of("test-compiler", 18)).updateThreads();
             return readOwnNiceness();
         });
 
