@@ -69,4 +69,18 @@ its connection.
 
 A fifth of the heap allowed for four copies, but a shortage lasts down to two thirds, and a move followed by a replace held
 230 MiB for a 51 MiB briefcase. With five clusters on six to eight cores, 22 of 29 runs suspended the group, and 4 ran out of memory.
-At an eighth, 25 of 25 pass. We did not trace the copies or try to remove one.
+At an eighth, 25 of 25 pass.
+
+The first explanation was five copies: two replicas, a worker, a commit and a response. We later ran `jcmd GC.class_histogram` in
+a loop on three nodes with 256 MiB heaps, for one briefcase of 30 strings of 1 MiB. An empty node has 9 MiB of live byte arrays.
+The samples can miss a peak, and the holders come from reading the code, not from a heap dump.
+
+| State | Samples on the leader | Most live byte arrays | Copies | Holders |
+|---|---|---|---|---|
+| Idle, also after a move, a replace or a read | 6 | 39 MiB | 1 | `Briefcase` and the worker's `LargeBriefcase` share the arrays. |
+| A handler has read every key | 1 | 68 MiB | 2 | Also the decoded values |
+| During 16 moves | 39, on both ends | 96 MiB | 3 | The replicas of both shards, and chunks in the log and in transit |
+| During 20 reads | 10 | 100 MiB | 3 | Also the encoded response |
+| During 12 runs that rewrite every key | 52 | 129 MiB | 4 | The old and new values, and the encoding of the log entry |
+
+Followers held at most 76 MiB. We did not measure these operations together, or try to remove a copy.

@@ -73,10 +73,28 @@ call as `unknown` would do that to each slow veto. See [refusal-outcome.md](refu
 | Truffle 25.0.3 | `Context.enter`, `close` and `interrupt`, thread-local actions, the resource cache | As assumed. A late action on a closed or left context does nothing. |
 | JDK 25 | Positional reads and writes in `FileChannelImpl`, and the alignment checks of direct I/O | As assumed |
 
-The downcalls to `madvise` and `setpriority`, and the use of GraalJS's object classes, were not compared with sources.
-
 `duplicates` reported only interface methods, field lists and option declarations. `SendChannel` and `ShardReplica`, the largest
 files, were not split: the first is one state machine whose fields are prefetched together, and the second only connects parts.
+
+## Fifth reading
+
+A model compared the remaining adapters with the Linux manual pages and headers, and the sources of JDK 25, Truffle and GraalJS 25.0.3.
+
+| Code | Read | Result |
+|---|---|---|
+| `CompilerPriority` | `getpriority(2)`, `linux/resource.h` | The signature, `PRIO_PROCESS` and the nice value per thread hold. One mismatch: with `CAP_SYS_NICE`, the call does not fail on a thread of lower priority, so a node that root started with `nice` raised its compilers' priority. It now reads the value first. |
+| `HugePageBuffer` | `madvise(2)`, `mman-common.h`, `SegmentFactories` | The constants hold. The JDK aligns the segment within a larger allocation and zeroes it, so `MADV_DONTNEED` discards only zeros and no allocator data. |
+| `FileDisk`, `MetadataFile` | `fsync(2)`, `FileChannelImpl.force`, `UnixFileSystem.move` | As assumed. `force` needs no writable channel and repeats after `EINTR`. `ATOMIC_MOVE` is one `rename`. The file is synced before it, and the directory after it. |
+| `ObjectTemplate` | `LocationImpl.set`, `ExtLocations`, `DynamicObjectSupport.grow` | As assumed. The first `set` allocates the whole shape's storage. A value of another type throws the checked exception before any write, and object locations update their type assumptions. |
+| `ObjectFactory` | `JSOrdinary`, `JSNonProxy`, `JSObjectFactory` | As assumed. GraalJS also makes a hash table of an object whose first key is an index, and such a sample yields no template. The prototype is a field only in an engine with several contexts. |
+| `ObjectLayout` | `JSShapeData`, `PropertyGetter`, `Shape.makePropertyGetter` | As assumed. A getter checks the shape. A shape without a prototype property would have no getter for it, but no expression below produced one. |
+| `FlatMessageNode` | `JSArray.createZeroBasedObjectArray`, `canStore` of each location | As assumed. The array takes ownership of its argument, which is new for each message. |
+
+Thirty-one expressions with null or changed prototypes, index keys, up to 1,100 keys and changing field types went through a briefcase
+and a message on a running cluster. Each came back with equal JSON or was refused with a reason.
+
+`duplicates` again reported no repeated logic among its 40 largest pairs, or among the identical ones of the first 200.
+`RecentRefusals`, `RecentCache` and `Locator` share only a three-line eviction, with different orders or locking, and stay separate.
 
 ## Left as it is
 

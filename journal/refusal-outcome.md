@@ -24,6 +24,9 @@ the caller had got `notApplied`. Three cases of `RefusalRetryTest` reproduce thi
 - `NotLeader` answers a transmission. Its node may have proposed the request, but a later leader has applied or discarded that
   entry before it serves. This needs the refusing leader to be current, so it now confirms its leadership first, as the directory did.
 
+The same reading found a delete that had begun, and whose next attempt met a suspended group and reported `notApplied`.
+`ShardStateTest` covers the fix.
+
 ## Open
 
 - The rule is conservative. A transmission to a dead node counts as unanswered, so the first refusal after a failover can be `unknown`.

@@ -49,8 +49,9 @@ public final class HeapBudget {
     }
 
     /**
-     * Like {@link #reserveSpace}, with a lower limit: a node may hold a briefcase in the replicas of a move's two shards, in
-     * a worker, in a commit and in a response at the same time, and these five copies must not cause a shortage.
+     * Like {@link #reserveSpace}, with a lower limit, so that four copies cause no shortage. A leader held that many while
+     * a handler rewrote every key, and three during a move or a read. An idle briefcase has one, which the replica and the
+     * worker share. See journal/heap-budget.md.
      */
     public @Nullable String reserveBriefcaseSpace(long previousByteCount, long byteCount) {
         long maxBytes = maxHeapBytes / 8;
@@ -60,7 +61,7 @@ public final class HeapBudget {
     }
 
     /**
-     * Returns null if one briefcase, or one collection of timers, channels or subscriptions, may change its size to
+     * Returns null if one collection of timers, channels or subscriptions may change its size to
      * {@code byteCount}, and otherwise the reason. During a shortage the largest are refused first.
      */
     public @Nullable String reserveSpace(long previousByteCount, long byteCount) {
