@@ -24,11 +24,15 @@ the caller had got `notApplied`. Three cases of `RefusalRetryTest` reproduce thi
 - `NotLeader` answers a transmission. Its node may have proposed the request, but a later leader has applied or discarded that
   entry before it serves. This needs the refusing leader to be current, so it now confirms its leadership first, as the directory did.
 
+The first version confirmed leadership also when a controller answered after the term had ended, which halted the node.
+Seeds 1 to 5,000 and a black-box run passed; 6 of 20,000 seeds failed.
+
 The same reading found a delete that had begun, and whose next attempt met a suspended group and reported `notApplied`.
 `ShardStateTest` covers the fix.
 
 ## Open
 
 - The rule is conservative. A transmission to a dead node counts as unanswered, so the first refusal after a failover can be `unknown`.
+  In a black-box run with 11 faults, 1 of 227 vetoes was marked so.
 - The count relies on TCP delivering each transmission at most once.
 - An outbox does not know what its mailbox's earlier owner sent. A delayed copy from there can apply an effect that became a dead letter.

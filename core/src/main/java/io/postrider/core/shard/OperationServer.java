@@ -75,6 +75,9 @@ final class OperationServer {
 
     private void admitChange(Operation operation, List<Item> items, Runnable onDone) {
         admission.admitItems(operation, items, admitted -> {
+            if (leadership.hasEnded()) {
+                return;
+            }
             if (!admitted.isEmpty()) {
                 proposeChange(operation, admitted, onDone);
             } else if (operation.reportsOutcome() && items.stream().anyMatch(item -> item.result instanceof Failure)) {

@@ -136,6 +136,19 @@ class RefusalRetryTest {
     }
 
     @Test
+    void vetoThatOutlastsItsLeadersTermIsDropped() {
+        setSlowController("allowAttach");
+        CompletableFuture<?> attachment = attachGroup();
+        fixture.runFor(100);
+
+        fixture.getMachine(0).pause();
+        fixture.runFor(SLOW_CONTROLLER_MS - 1000);
+        fixture.getMachine(0).resume();
+
+        assertFailed(attachment, ErrorCode.VETOED, Outcome.UNKNOWN);
+    }
+
+    @Test
     void slowControllerCanRefuseACreateAndAnAttach() {
         setSlowController("allowCreate allowAttach");
 
