@@ -12,6 +12,9 @@ public interface ReplicatedLog {
      */
     void propose(Slice entry, @Nullable Object attachment);
 
+    /** Returns the size, after compression, of the entries appended in this term. */
+    long getAppendedBytes();
+
     /**
      * Runs {@code callback} once a quorum has confirmed, after this call, that this replica leads, and everything
      * committed before the call is applied. The callback is dropped if leadership is lost first.

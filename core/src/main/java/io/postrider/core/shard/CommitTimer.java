@@ -22,6 +22,9 @@ final class CommitTimer {
     /** Lets the commits of a checkpoint's last cohort reach the log before its end. */
     private static final int CHECKPOINT_END_DELAY_MS = 20;
 
+    /** A slow disk lowers the rate. If that ended the checkpoints, the log would grow and slow the disk further. */
+    private static final int BUSY_PERIOD_COUNT = 30;
+
     private final Leadership leadership;
     private final ShardSettings settings;
     private final Consumer<Group> commitRequester;
@@ -29,6 +32,7 @@ final class CommitTimer {
     private final DeferredTask deadlineCheck;
     private @Nullable Cohort lastCheckpointCohort;
     private long period;
+    private long lastCheckpointPeriod = Long.MIN_VALUE;
     private long periodStartBytes;
 
     /** Groups that commit at about the same time. */
@@ -42,7 +46,6 @@ final class CommitTimer {
         int delayMs =
                 Math.max(COHORT_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
         deadlineCheck = new DeferredTask(leadership, delayMs, this::commitDueRuns);
-        periodStartBytes = leadership.counters.acceptedBytes;
     }
 
     /** Sets the deadline for the groups that are added next. */
@@ -63,7 +66,7 @@ final class CommitTimer {
 
     private void commitDueRuns() {
         long nowMs = leadership.getMonotonicMs();
-        if (finishPeriod(nowMs) >= settings.checkpointBytes() && lastCheckpointCohort == null) {
+        if (advancePeriod(nowMs) && period <= lastCheckpointPeriod && lastCheckpointCohort == null) {
             startCheckpoint(nowMs);
         }
         while (!cohorts.isEmpty() && cohorts.getFirst().deadlineMs() <= nowMs) {
@@ -82,18 +85,22 @@ final class CommitTimer {
         }
     }
 
-    /** Returns the bytes accepted in the period that has just ended, or 0 if it continues. */
-    private long finishPeriod(long nowMs) {
+    /** Returns whether a new period of {@code commitAgeMs} has started. */
+    private boolean advancePeriod(long nowMs) {
         // The golden ratio spreads the phases of any range of shard ids evenly.
         long phaseMs = (long) (0.618 * leadership.context.shardId() * settings.commitAgeMs());
         long currentPeriod = Math.floorDiv(nowMs + phaseMs, settings.commitAgeMs());
-        if (currentPeriod == period) {
-            return 0;
+        long periodCount = currentPeriod - period;
+        if (periodCount == 0) {
+            return false;
         }
-        long byteCount = leadership.counters.acceptedBytes - periodStartBytes;
+        long byteCount = leadership.log.getAppendedBytes() - periodStartBytes;
         period = currentPeriod;
         periodStartBytes += byteCount;
-        return byteCount;
+        if (byteCount / periodCount >= settings.checkpointBytes()) {
+            lastCheckpointPeriod = period + BUSY_PERIOD_COUNT;
+        }
+        return true;
     }
 
     /** Moves every deadline forward. */

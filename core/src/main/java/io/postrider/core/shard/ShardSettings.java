@@ -8,7 +8,7 @@ package io.postrider.core.shard;
  * @param chunkBytes the size of the chunks of moves and snapshots
  * @param sweepPeriodMs the time in which expiry counters advance by one minute
  * @param busyMessageCount the messages in the last one to two minutes from which a move warms its destination
- * @param checkpointBytes the bytes accepted within {@code commitAgeMs} from which all groups commit together
+ * @param checkpointBytes the log written within {@code commitAgeMs} from which all groups commit together
  */
 public record ShardSettings(
         int commitAgeMs,
@@ -17,5 +17,5 @@ public record ShardSettings(
         int sweepPeriodMs,
         int busyMessageCount,
         int checkpointBytes) {
-    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000, 10_000, 64 << 20);
+    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000, 10_000, 32 << 20);
 }

@@ -27,6 +27,7 @@ final class Proposer {
     private final EntryCompressor compressor;
     private final List<Runnable> deferredProposals = new ArrayList<>();
     private long deferredBytes;
+    private long appendedBytes;
     private @Nullable FollowerHealth transferTarget;
     private int transferTickCount;
     private boolean isTimeoutNowSent;
@@ -60,6 +61,11 @@ final class Proposer {
             consensus.appendEntry(RecordType.COMPRESSED_DATA, compressed);
         }
         applier.addProposal(log.getIndex().getLastIndex(), entry, attachment);
+        appendedBytes += compressed == null ? entry.length() : compressed.length();
+    }
+
+    long getAppendedBytes() {
+        return appendedBytes;
     }
 
     void confirmLeadership(Runnable callback) {

@@ -60,6 +60,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public long getAppendedBytes() {
+        return requireProposer().getAppendedBytes();
+    }
+
+    @Override
     public void confirmLeadership(Runnable callback) {
         requireProposer().confirmLeadership(callback);
     }

@@ -23,6 +23,11 @@ final class LoopbackLog implements ReplicatedLog {
     }
 
     @Override
+    public long getAppendedBytes() {
+        return 0;
+    }
+
+    @Override
     public void propose(Slice entry, @Nullable Object attachment) {
         confirmLeadership(() -> {
             follower.apply(++lastIndex, TERM, entry, null);
