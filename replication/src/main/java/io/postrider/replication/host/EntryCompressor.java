@@ -36,9 +36,9 @@ final class EntryCompressor {
     /** Initializes this class, which takes long enough to delay a failover. */
     static void loadLibrary() {}
 
-    /** Returns null unless compression saves a third. Incompressible traffic is only sampled. */
+    /** Returns null unless compression saves a third, or a sixteenth on a saturated disk. Incompressible traffic is only sampled. */
     @Nullable
-    Slice compressEntry(Slice entry) {
+    Slice compressEntry(Slice entry, boolean isDiskSaturated) {
         if (entry.length() < minEntryBytes) {
             return null;
         }
@@ -51,7 +51,7 @@ final class EntryCompressor {
         reusedBlock = block.length <= MAX_REUSED_BYTES ? block : reusedBlock;
         int blockBytes = LZ4.fastCompressor().compress(entry.array(), entry.offset(), entry.length(), block, 0);
         int payloadBytes = Math.max(HEADER_BYTES + blockBytes, Math.ceilDiv(entry.length(), MAX_RATIO));
-        if (3L * payloadBytes > 2L * entry.length()) {
+        if ((isDiskSaturated ? 16L : 3L) * (entry.length() - payloadBytes) < entry.length()) {
             failureCount = Math.min(failureCount + 1, FAILURES_BEFORE_SKIPPING);
             remainingSkipCount = failureCount == FAILURES_BEFORE_SKIPPING ? SKIPPED_ENTRY_COUNT : 0;
             return null;

@@ -54,7 +54,9 @@ final class Proposer {
             consensus.appendEntry(RecordType.FRAGMENT, new Slice(rest.array(), rest.offset(), frameBytes));
             rest = new Slice(rest.array(), rest.offset() + frameBytes, rest.length() - frameBytes);
         }
-        Slice compressed = rest.length() == entry.length() ? compressor.compressEntry(entry) : null;
+        Slice compressed = rest.length() == entry.length()
+                ? compressor.compressEntry(entry, context.store().isDiskSaturated())
+                : null;
         if (compressed == null) {
             consensus.appendEntry(RecordType.DATA, rest);
         } else {

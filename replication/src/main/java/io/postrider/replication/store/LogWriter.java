@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
 final class LogWriter {
     private static final LogRecord BATCH_END = new LogRecord(RecordType.BATCH_END, 0, 0, 0, Slice.EMPTY);
 
+    /** Saturated cores alone make batches of up to four frames. See journal/log-compression.md. */
+    private static final int SATURATED_BATCH_FRAMES = 5;
+
     private final HostEnvironment environment;
     private final DiskQueue logQueue;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
@@ -24,6 +27,7 @@ final class LogWriter {
     private boolean isWriting;
     private boolean isClosed;
     private long durableBatchCount;
+    private long smoothedBatchBytes;
 
     private record Batch(SegmentWrite write, List<Runnable> callbacks) {}
 
@@ -50,6 +54,15 @@ final class LogWriter {
 
     long getDurableBatchCount() {
         return durableBatchCount;
+    }
+
+    /** Records collect while the previous batch is written, so large batches show that the disk limits the rate. */
+    boolean isDiskSaturated() {
+        // A loop with a batch interval makes large batches on purpose.
+        return environment.loop().getBatchIntervalMs() == 0
+                && smoothedBatchBytes
+                        >= (long) SATURATED_BATCH_FRAMES
+                                * environment.settings().frameBytes();
     }
 
     void switchSegment(Segment nextSegment) {
@@ -91,6 +104,7 @@ final class LogWriter {
             position += LogRecord.getPadding(position, segment.header().blockBytes())
                     .length();
             isLastBatchOpen = false;
+            smoothedBatchBytes += (position - batches.getLast().write().startPosition() - smoothedBatchBytes) / 16;
         }
     }
 

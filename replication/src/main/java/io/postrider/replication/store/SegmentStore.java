@@ -103,6 +103,10 @@ public final class SegmentStore {
         return freeBytes < reserveBytes;
     }
 
+    public boolean isDiskSaturated() {
+        return writer.isDiskSaturated();
+    }
+
     /** The last quarter of the reserve is for the log alone. */
     public boolean hasSpaceForSnapshots() {
         return freeBytes >= reserveBytes / 4;

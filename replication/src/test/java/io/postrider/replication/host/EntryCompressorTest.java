@@ -22,7 +22,7 @@ final class EntryCompressorTest {
             for (int index = 0; index < array.length; index += 20) {
                 array[index] = (byte) random.nextInt();
             }
-            Slice payload = Objects.requireNonNull(compressor.compressEntry(new Slice(array, 7, length)));
+            Slice payload = Objects.requireNonNull(compressor.compressEntry(new Slice(array, 7, length), false));
             byte[] frame = new byte[payload.length() + 9];
             System.arraycopy(payload.array(), 0, frame, 5, payload.length());
 
@@ -30,6 +30,17 @@ final class EntryCompressorTest {
                             .array())
                     .isEqualTo(Arrays.copyOfRange(array, 7, 7 + length));
         }
+    }
+
+    @Test
+    void acceptsASmallSavingOnlyOnASaturatedDisk() {
+        byte[] entry = new byte[8000];
+        random.nextBytes(entry);
+        assertThat(compressor.compressEntry(Slice.of(entry), true)).isNull();
+
+        Arrays.fill(entry, 0, 1000, (byte) 0);
+        assertThat(compressor.compressEntry(Slice.of(entry), false)).isNull();
+        assertThat(compressor.compressEntry(Slice.of(entry), true)).isNotNull();
     }
 
     @Test
@@ -42,10 +53,10 @@ final class EntryCompressorTest {
         byte[] noise = new byte[8000];
         random.nextBytes(noise);
         for (int index = 0; index < 10; index++) {
-            assertThat(compressor.compressEntry(Slice.of(noise))).isNull();
+            assertThat(compressor.compressEntry(Slice.of(noise), false)).isNull();
         }
         int skippedCount = 0;
-        while (skippedCount < 1000 && compressor.compressEntry(Slice.of(new byte[8000])) == null) {
+        while (skippedCount < 1000 && compressor.compressEntry(Slice.of(new byte[8000]), false) == null) {
             skippedCount++;
         }
 
@@ -66,6 +77,6 @@ final class EntryCompressorTest {
     }
 
     private Slice compressZeros() {
-        return Objects.requireNonNull(compressor.compressEntry(Slice.of(new byte[8000])));
+        return Objects.requireNonNull(compressor.compressEntry(Slice.of(new byte[8000]), false));
     }
 }

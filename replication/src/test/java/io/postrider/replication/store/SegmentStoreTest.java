@@ -28,6 +28,21 @@ class SegmentStoreTest {
     Path directory;
 
     @Test
+    void diskCountsAsSaturatedOnlyWhileBatchesStayLarge() throws IOException {
+        try (StoreFixture fixture = new StoreFixture(directory, ReplicationSettings.DEFAULT)) {
+            ShardLog log = fixture.store.createLog(MEMBERSHIP);
+            List<Boolean> states = new ArrayList<>();
+            for (int index = 1; index <= 50; index++) {
+                appendEntry(log, index, 1, new byte[index <= 25 ? 5 << 20 : 100]);
+                fixture.runTasks();
+                states.add(fixture.store.isDiskSaturated());
+            }
+
+            assertThat(states).startsWith(false, false).contains(true).endsWith(false);
+        }
+    }
+
+    @Test
     void entriesAndStateSurviveReopeningAndTruncation() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         List<byte[]> expected = new ArrayList<>();
