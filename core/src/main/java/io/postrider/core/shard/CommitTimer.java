@@ -19,6 +19,8 @@ final class CommitTimer {
     /** Spreads the commits of a checkpoint, so that new messages do not wait behind them. */
     private static final int CHECKPOINT_COHORT_SIZE = 1024;
 
+    private static final int BUSY_RUN_COUNT = 24;
+
     /** Lets the commits of a checkpoint's last cohort reach the log before its end. */
     private static final int CHECKPOINT_END_DELAY_MS = 20;
 
@@ -103,20 +105,22 @@ final class CommitTimer {
         return true;
     }
 
-    /** Moves every deadline forward. */
+    /** Reschedules all groups. The busy ones go last, because they would collect the most messages until the end. */
     private void startCheckpoint(long nowMs) {
-        List<Cohort> previousCohorts = List.copyOf(cohorts);
-        cohorts.clear();
-        long groupCount = 0;
-        for (Cohort previous : previousCohorts) {
-            for (Group group : previous.groups()) {
-                long delayMs = groupCount++ / CHECKPOINT_COHORT_SIZE * COHORT_INTERVAL_MS;
-                long deadlineMs = Math.min(previous.deadlineMs(), nowMs + delayMs);
-                if (cohorts.isEmpty() || cohorts.getLast().deadlineMs() != deadlineMs) {
-                    cohorts.add(new Cohort(deadlineMs, new ArrayList<>()));
-                }
-                cohorts.getLast().groups().add(group);
+        List<Group> groups = new ArrayList<>();
+        List<Group> busyGroups = new ArrayList<>();
+        for (Cohort cohort : cohorts) {
+            for (Group group : cohort.groups()) {
+                (group.executedOffset - group.proposedOffset < BUSY_RUN_COUNT ? groups : busyGroups).add(group);
             }
+        }
+        groups.addAll(busyGroups);
+        cohorts.clear();
+        long durationMs = Math.min(settings.commitAgeMs(), groups.size() / CHECKPOINT_COHORT_SIZE * COHORT_INTERVAL_MS);
+        for (int index = 0; index < groups.size(); index += CHECKPOINT_COHORT_SIZE) {
+            cohorts.add(new Cohort(
+                    nowMs + durationMs * index / groups.size(),
+                    new ArrayList<>(groups.subList(index, Math.min(groups.size(), index + CHECKPOINT_COHORT_SIZE)))));
         }
         lastCheckpointCohort = cohorts.peekLast();
     }
