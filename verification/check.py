@@ -25,6 +25,7 @@ CONDITIONS = [
     "plans from exact traffic",
     "recovered shards",
     "drained nodes",
+    "bursts at the checkpoint rate",
 ]
 
 

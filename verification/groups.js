@@ -115,3 +115,15 @@ export const payloadReader = defineGroup('payloadReader', {
     for (const destination of ctx.params.destinations) ctx.send(destination, body);
   },
 });
+
+/** Has no effects. Counts the bodies that are out of order, or whose text is not the expected part of `params.block`. */
+export const burstReader = defineGroup('burstReader', {
+  // With a small state, regular snapshots would be due before each checkpoint.
+  createBriefcase: () => ({ count: 0, wrongCount: 0, nonces: [], padding: '.'.repeat(8 << 20) }),
+  onMessage({ body: { index, text } }, { briefcase, params: { block, textLength, messageCount } }) {
+    const start = (index * textLength) % block.length;
+    if (index !== briefcase.count++ || text !== block.slice(start, start + textLength)) briefcase.wrongCount++;
+    if (index === messageCount - 1) delete briefcase.padding;
+    if (index % 128 === 0) briefcase.nonces.push(Math.floor(Math.random() * 1e9));
+  },
+});

@@ -1,7 +1,8 @@
 """Checks of the scenarios in probes.js, the HTTP probe and the idle mailboxes."""
 
 from collections import Counter
-from itertools import product
+from functools import partial
+from itertools import pairwise, product
 
 from history import compute_overlap_ms
 
@@ -20,10 +21,23 @@ MAX_ENVELOPE_BYTES = 256
 MIN_TRAFFIC_AGE_MS = 60_000
 # Two minutes, and one for each sweep that coincides with a move or failover.
 MAX_EXPIRY_DELAY_MINUTES = 6
+RETRANSMISSION_TIMEOUT_MS = 1500
+UNANSWERED_TRANSMISSION_TEXT = "another transmission of the request may still be applied"
+CHECKPOINT_BYTES_PER_SECOND = 16 << 20
 
 
 def is_refusal(error, code, text):
     return bool(error) and (error["code"], error["outcome"]) == (code, "notApplied") and text in error["message"]
+
+
+def is_operation_refusal(history, error, code, text):
+    """Also accepts the outcome `unknown` if the message explains it, during a fault or after a retransmission."""
+    if error and error["outcome"] == "unknown" and UNANSWERED_TRANSMISSION_TEXT in error["message"]:
+        history.coverage["refusals with an unanswered transmission"] += 1
+        has_timed_out = error["endMs"] - error["startMs"] >= RETRANSMISSION_TIMEOUT_MS
+        overlaps_fault = compute_overlap_ms(error, history.calls["fault"] + history.calls["outage"]) > 0
+        return (has_timed_out or overlaps_fault) and error["code"] == code and text in error["message"]
+    return is_refusal(error, code, text)
 
 
 def check_controllers(history):
@@ -42,8 +56,13 @@ def check_controllers(history):
                     yield context
             if operation not in refusals:
                 vetoed_effect_count += not is_applied
-            elif refusals[operation] if is_applied else not is_refusal(refusals[operation], "VETOED", f"no {veto}"):
+                continue
+            is_expected = is_refusal if operation == "send" else partial(is_operation_refusal, history)
+            if refusals[operation] if is_applied else not is_expected(refusals[operation], "VETOED", f"no {veto}"):
                 yield f"{context}, but returned {refusals[operation]}"
+        for operation, is_applied in result.get("isAppliedLater", {}).items():
+            if is_applied and is_refusal(result["installed"]["refusals"][operation], "VETOED", ""):
+                yield f"{call['prefix']}: {operation} had the outcome notApplied, but applied later"
         if [letter["message"].startswith("VETOED") for letter in result["deadLetters"]] != [True] * vetoed_effect_count:
             yield f"{call['prefix']}: expected {vetoed_effect_count} vetoed effects, but found {result['deadLetters']}"
 
@@ -84,6 +103,22 @@ def check_large_messages(history):
             yield f"{call['prefix']}: forwarded {forwarded} instead of the copies of {expected}"
 
 
+def check_bursts(history):
+    if history.settings.get("hasBursts") and not history.calls["rereadBursts"]:
+        yield "no burst was read at the end"
+    for call in history.calls["probeBursts"]:
+        is_fast = call["result"]["bytesPerSecond"] >= CHECKPOINT_BYTES_PER_SECOND
+        history.coverage["bursts at the checkpoint rate"] += is_fast
+        history.coverage["burst messages"] += call["result"]["sentCount"]
+    for call in history.calls["probeBursts"] + history.calls["rereadBursts"]:
+        sent_count, reads = call["result"]["sentCount"], call["result"]["reads"]
+        if (reads[-1]["count"], reads[-1]["wrongCount"]) != (sent_count, 0):
+            yield f"{call['prefix']}: sent {sent_count} messages, but the briefcase is {reads[-1]}"
+        for earlier, later in pairwise(reads):
+            if earlier["count"] > later["count"] or earlier["nonces"] != later["nonces"][: len(earlier["nonces"])]:
+                yield f"{call['prefix']}: read of a state that did not commit: {earlier}"
+
+
 def check_effects(history):
     for call in history.calls["probeEffects"]:
         result = call["result"]
@@ -108,7 +143,8 @@ def check_suspension(history):
             yield f"{prefix}: sent {result['value']}, but the briefcase has {events}"
         elif events.index("marker") - events.index("first") > 2:
             yield f"{prefix}: several expirations of one timer were waiting: {events}"
-        if result["suspended"] != ["recorder"] * 2 or not is_refusal(result["refusal"], "GROUP_SUSPENDED", "recorder"):
+        is_refused = is_operation_refusal(history, result["refusal"], "GROUP_SUSPENDED", "recorder")
+        if result["suspended"] != ["recorder"] * 2 or not is_refused:
             yield f"{prefix}: a suspension was not reported: {result['suspended']}, {result['refusal']}"
         if result["unhandledCount"] != 2:
             yield f"{prefix}: expected unhandledCount 2, but received {result['unhandledCount']}"
@@ -184,6 +220,7 @@ CHECKS = [
     check_controllers,
     check_limits,
     check_large_messages,
+    check_bursts,
     check_effects,
     check_suspension,
     check_plans,

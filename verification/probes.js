@@ -1,6 +1,6 @@
 // Usage: postrider run probes.js PROBE SETTINGS_JSON. Repeats one scenario on new mailboxes and prints its history.
 import { ATTACH_OPTIONS, CALL_OPTIONS, isRunning, pickRandom, recordCall, retryCall, settings } from './calls.js';
-import { defineRecorder, executor, payloadReader } from './groups.js';
+import { burstReader, defineRecorder, executor, payloadReader } from './groups.js';
 
 const recorder = defineRecorder('recorder');
 const listIndices = (count) => Array.from({ length: count }, (_, index) => index);
@@ -24,12 +24,13 @@ class Round {
   /** Returns the permanent error of `call`, or null if it succeeds. */
   getRefusal(step, call) {
     return this.retry(step, () => {
+      const startMs = Date.now();
       try {
         call();
         return null;
       } catch (error) {
         if (error.retryable) throw error;
-        return { code: error.code, message: error.message, outcome: error.outcome };
+        return { code: error.code, message: error.message, outcome: error.outcome, startMs, endMs: Date.now() };
       }
     });
   }
@@ -126,7 +127,12 @@ function probeControllers(round) {
   const installed = requestGuardedOperations(round, guarded, driver, 'installed');
   setControllers(null);
   const removed = requestGuardedOperations(round, guarded, driver, 'removed');
-  return { scopes, hooks, installed, removed, deadLetters: round.listDeadLetters() };
+  // Without the controller, a delayed transmission of a vetoed request would succeed.
+  const isAppliedLater = {
+    create: round.describeMailbox(`${guarded}/installed`) !== null,
+    attach: round.describeMailbox(guarded).groups.some(({ name }) => name === 'installed'),
+  };
+  return { scopes, hooks, installed, removed, isAppliedLater, deadLetters: round.listDeadLetters() };
 }
 
 /** Sends messages of up to 3/4 of maxMessageBytes until BACKLOG_FULL. Returns each length with its error. */
@@ -302,7 +308,44 @@ function probeOutcomes(round) {
   return readOutcomes();
 }
 
+/** Sends 160 MiB that LZ4 cannot compress at up to 32 MiB/s, twice the rate from which a shard takes checkpoints. */
+function probeBursts(round) {
+  const [textLength, batchSize, batchCount, batchPeriodMs] = [16 << 10, 128, 80, 62.5];
+  const words = listIndices(16_000).map(() => Math.random().toString(36).slice(2));
+  const block = words.join('').slice(0, 8 * textLength);
+  const texts = listIndices(8).map((index) => block.slice(index * textLength, (index + 1) * textLength));
+  const params = { block, textLength, messageCount: batchSize * batchCount };
+  const mailbox = round.createMailbox('main', { groups: [{ group: burstReader, params, timeoutMs: 60_000 }] });
+  const readBriefcase = () => {
+    const { count, wrongCount, nonces } = round.retry('read', () => getBriefcase(mailbox, burstReader, CALL_OPTIONS));
+    return { count, wrongCount, nonces };
+  };
+  const [sender, startMs, reads] = [openSender(null, CALL_OPTIONS), Date.now(), []];
+  let sentCount = 0;
+  for (let batch = 1; batch <= batchCount; batch++) {
+    for (; sentCount < batch * batchSize; sentCount++) {
+      sender.send(mailbox, { index: sentCount, text: texts[sentCount % texts.length] });
+    }
+    if (batch % 25 === 0) reads.push(readBriefcase());
+    sleep(Math.max(0, Math.floor(startMs + batch * batchPeriodMs - Date.now())));
+  }
+  round.retry('flush', () => sender.flush());
+  sender.close();
+  const bytesPerSecond = (1000 * sentCount * textLength) / (Date.now() - startMs);
+  if (round.index % 2) round.moveAtRandom(mailbox);
+  const readResult = () => {
+    round.waitUntilHandled(mailbox);
+    reads.push(readBriefcase());
+    return { sentCount, bytesPerSecond, reads };
+  };
+  // Later faults restore the mailbox from the snapshots of its checkpoints.
+  round.finalStep = () => recordCall('rereadBursts', { prefix: round.prefix }, readResult);
+  sleep(2000);
+  return readResult();
+}
+
 const probes = {
+  probeBursts,
   probeControllers,
   probeLimits,
   probeEffects,

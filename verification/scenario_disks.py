@@ -103,6 +103,10 @@ class DataLossTestCase(ClusterTestCase):
 class LostCreationScenario(DataLossTestCase):
     # With four machines, some directory shard has its replicas on machine-1 and the lost machines.
     MACHINE_COUNT = 4
+    DIRECTORY_SHARD_IDS = range(1, 9)
+
+    def has_leaderless_directory_shard(self):
+        return not set(list_leaderless_shards(self.cluster.get_status())).isdisjoint(self.DIRECTORY_SHARD_IDS)
 
     def test_mailboxes_get_their_names_back_after_the_directory_lost_creations(self):
         self.cluster.stop_machines(["machine-1"])
@@ -116,11 +120,17 @@ class LostCreationScenario(DataLossTestCase):
         self.cluster.erase_disks(self.LOST_MACHINES)
         self.addCleanup(self.cluster.start_nodes().wait)
         self.run_script("sleep(10_000)")
+        self.assert_converges(self.has_leaderless_directory_shard, True)
         self.recover_cluster()
         # A new client has no cached location.
         script = f"waitUntilHandled({intact_names}); getBriefcases({intact_names}, 'counter')"
         briefcases = self.open_console(self.cluster.operator_file).run_script(script)
         self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 10, "wrongCount": 0}))
+        self.run_script(f"moveMailbox({intact_names}, {{ machine: 'machine-2' }}); sendNumbered({intact_names}, 10)")
+        briefcases = self.open_console(self.cluster.operator_file).run_script(script)
+        self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 20, "wrongCount": 0}))
+        self.run_script("deleteMailbox('late/*', { force: true })")
+        self.assert_converges(lambda: self.cluster.get_status().get("mailboxCount"), 100)
 
 
 class DataLossScenario(DataLossTestCase):

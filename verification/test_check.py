@@ -181,6 +181,32 @@ class CheckTest(unittest.TestCase):
         for expected_text in ("returned None", "vetoed effects"):
             self.assert_violation(probe_checks.check_controllers, expected_text)
 
+    def test_accepts_an_unknown_veto_only_with_its_explanation_and_a_cause(self):
+        result = self.find_result("probeControllers", lambda result: "allowAttach" in result["hooks"])
+        error = result["installed"]["refusals"]["attach"]
+        error.update(outcome="unknown", startMs=0, endMs=1500)
+        self.assert_violation(probe_checks.check_controllers, "unknown")
+        error["message"] += probe_checks.UNANSWERED_TRANSMISSION_TEXT
+        self.assertEqual(list(probe_checks.check_controllers(self.history)), [])
+        error["endMs"] = 1499
+        self.assert_violation(probe_checks.check_controllers, "unknown")
+        self.find_calls("fault")[0]["startMs"] = 0
+        self.assertEqual(list(probe_checks.check_controllers(self.history)), [])
+
+    def test_rejects_a_vetoed_attach_that_applies_later(self):
+        result = self.find_result("probeControllers", lambda result: "allowAttach" in result["hooks"])
+        result["isAppliedLater"] = {"attach": True}
+        self.assert_violation(probe_checks.check_controllers, "applied later")
+
+    def test_rejects_a_lost_burst_message_and_an_uncommitted_read(self):
+        reads = [{"count": 1, "wrongCount": 0, "nonces": [7]}, {"count": 200, "wrongCount": 0, "nonces": [7, 8]}]
+        call = {"prefix": "burst/", "result": {"sentCount": 200, "reads": reads}}
+        self.restore_later(self.history.calls["rereadBursts"]).append(call)
+        self.assertEqual(list(probe_checks.check_bursts(self.history)), [])
+        reads[-1].update(count=199, nonces=[6, 8])
+        for expected_text in ("sent 200 messages", "did not commit"):
+            self.assert_violation(probe_checks.check_bursts, expected_text)
+
     def test_rejects_a_stale_cluster_controller_during_a_fault(self):
         self.find_calls("fault")[0].update(startMs=0, endMs=2 * SETTINGS["endMs"])
         result = self.find_result("probeControllers", lambda result: result["hooks"] and result["scopes"] == [{}])

@@ -44,6 +44,7 @@ class Workload:
             "sinks": [f"{prefix}/sink/{index}" for index in range(2)],
             "hot": f"{prefix}/hot",
             "idleCount": 40 * options.sources,
+            "hasBursts": options.bursts,
             "limits": json.loads(Path(options.cluster).read_text())["limits"],
             "endMs": int((time.time() + options.seconds) * 1000),
         }
@@ -122,6 +123,8 @@ class Workload:
         futures += [executor.submit(self.run_client, "probe", probe, probe) for probe in PROBES]
         futures += [executor.submit(self.run_client, "probe", "probeLatePlans", f"late{index}") for index in range(3)]
         futures.append(executor.submit(self.run_client, "python", "probeHttp", "probeHttp"))
+        if self.options.bursts:
+            futures.append(executor.submit(self.run_client, "probe", "probeBursts", "probeBursts"))
         futures.append(executor.submit(self.run_tails, sources[0]))
         for language, sink in zip(LANGUAGES, self.settings["sinks"]):
             executor.submit(self.run_subscriber, language, f"{language}-subscriber", sink)
@@ -158,6 +161,7 @@ def add_load_arguments(parser):
     parser.add_argument("--seconds", type=int, default=60, help="the duration of the load")
     parser.add_argument("--sources", type=int, default=24, help="the number of traced mailboxes")
     parser.add_argument("--hot-batch", type=int, default=500, help="messages per 50 ms from each of two hot senders")
+    parser.add_argument("--bursts", action="store_true", help="also send bursts of 32 MiB/s, which cause checkpoints")
     parser.add_argument("--client", default=POSTRIDER, help="the bin/postrider of the build whose clients to use")
 
 
