@@ -262,6 +262,56 @@ briefcase, rebooted into e149ac4, and then overwrote a field, shrank one, moved 
 Every read was correct. So F2 remains possible for such a briefcase, unless the heap is raised before the upgrade, as the
 changelog asks.
 
+## Sixth pass: release 0.4.0
+
+Another model that had written none of the code checked b5791cd. All 28 scenarios passed at the first attempt.
+
+| Commit | Cluster | Faults | Messages | Burst messages | Moves | Violations |
+|---|---|---|---|---|---|---|
+| fc509eb, then b5791cd | Local, old clients | A rolling upgrade with 5 restarts, and 35 s between them | 69,621 | 296,960 | 3,484 | 0 |
+| b5791cd | 4 local nodes | 10: twice each an old, an empty and a full disk, a drain and `recover --trust-disks` | 136,010 | 327,680 | 4,567 | 0 |
+| b5791cd | 6 three-core machines in 3 sites, 12 nodes, TLS | 12 in 610 s | 9,225,709 | 716,800 | 8,762 | 0 |
+
+No run had WAN delays, packet loss or a clock jump, and no timed-out attach ended as `notApplied`. The six machines logged no
+error, but the destroyed one's last 2.5 minutes of records were lost with it. It was away for 48 s. The longest waits were:
+
+| Fault | Acknowledgement, s | Move, s |
+|---|---|---|
+| SIGKILL, twice | 2.7 | 12.2 |
+| A pause, twice | 2.5 | 5.2 |
+| An isolated machine | 4.0 | 5.6 |
+| A machine that cannot send | 2.7 | 6.5 |
+| A machine that cannot receive | 1.9 | 4.0 |
+| Power loss of one machine, twice | 2.9 | 12.5 |
+| Power loss of a site for 18 s (an outage of 43 s) | 28.1 | 26.7 |
+| Power loss of all machines (an outage of 38 s) | 11.3 | 18.7 |
+| A seed destroyed and replaced | 3.6 | 9.3 |
+
+### Checkpoints
+
+The first burst probe caused checkpoints, but its snapshots of 1 to 4 MiB were mostly regular ones: with so small a state, the
+regular threshold comes first. Its briefcase now has 8 MiB during the burst.
+
+A JFR method trace of `EntryBuffer.proposeCheckpoint` counted 2,285 checkpoints on the six machines. In 11 faults, an affected machine
+had proposed one in the preceding 3 s; the record of the twelfth was destroyed. By the file times, three replicas of a shard wrote
+snapshots within 400 ms of each other 116 times, on all 12 data shards, often 2 or 4 s after the previous time. The rolling
+upgrade had 121 checkpoints while a node of 0.3.0 still ran.
+
+### Outcomes and lost names
+
+| Change | Check | Result |
+|---|---|---|
+| A refusal can be `unknown`. | Accepting both outcomes would hide a client that always says `unknown`. The checker requires the explanation in the message, and a fault or 1.5 s. Sends and limits still need `notApplied`. A vetoed create or attach is read again after its controller is removed. | No workload met such a refusal, so `scenario_outcomes` forces one. It fails at fc509eb. |
+| A begun delete is `unknown`. | `scenario_outcomes` | It fails at fc509eb. |
+| `recover` restores names. | The author's `LostCreationScenario` did not assert that a directory shard had lost its quorum. It now does, and also moves, sends to and deletes the mailboxes. | It passed 5 of 5 runs. At fc509eb, 4 runs lacked 7 to 9 of 50 names, and one hit finding G. |
+| A taken name stays with its new mailbox. | A one-off test recovered with a 0.3.0 client, created half of the 9 lost names anew, recovered, deleted them and recovered again. | As documented at each step |
+
+### Finding
+
+| | Finding | Cause | Resolution |
+|---|---|---|---|
+| G | At fc509eb, `recover --accept-data-loss` once exited with 1 and reported a leaderless shard whose three replicas were up. | Probably a leadership transfer during the command's single final `status`; the logs were not kept. That code is the same at b5791cd. | Open |
+
 ## Tests that their authors changed after a failure
 
 | Test | Change | Verdict |
@@ -280,3 +330,6 @@ changelog asks.
 | `scenario_heap`, the briefcase limit | Expects 90 to 100% of an eighth of the heap instead of a fifth | As strict for the new documented limit: all later assertions are unchanged, and it fails at f5bc72c. It no longer moves a briefcase of a fifth; see [above](#a-briefcase-above-the-new-limit). |
 | `scenario_heap`, the shortage | Creates 64 names instead of one, after five consecutive reports of the shortage instead of one; adds a case with six machines | Stricter on names: both cases fail at 694339e. Weaker on timing: it does not check that creations stop within a second. |
 | `scenario_controllers` | Pauses a site that leaves the catalog a quorum, instead of a fixed one | As strict: the assertions are the same, and the promise applies only to a change that the catalog saved. |
+| `RandomSpecs`, and the `ShardSettings` of scripted tests | Seeds from 1,000,000 take checkpoints; the rest get a threshold of 32 or 64 MiB | As strict: no draw, limit or assertion changed. Seeds 1 to 100,000 do not cover checkpoints. |
+| `ReconciliationTest` | Expects a lost creation's name to return, instead of staying lost | Stricter: it also deletes the mailbox. |
+| `RefusalRetryTest` | Adds cases with the outcome `unknown` | As strict: the earlier cases still require `notApplied`. |
