@@ -1,7 +1,9 @@
 package io.postrider.bench.kafka;
 
 import io.postrider.bench.cluster.Processes;
+import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Futures;
+import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.peer.PeerTraffic;
 import io.postrider.server.local.Directories;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +27,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** Three brokers that are also KRaft controllers, and three Streams instances. All end with this JVM. */
@@ -35,7 +40,7 @@ final class KafkaCluster implements AutoCloseable {
 
     private static final int NODE_COUNT = 3;
     /**
-     * Bounds the disk use. Retention also deletes unread records, so it must exceed the largest backlog, which is one
+     * Bounds the disk use of a backlog. Retention deletes unread records, so it must exceed the largest backlog, which is one
      * trial, because the generator drains after each. The busiest partition gets 9.7% of the records of about 113 bytes,
      * so this holds 45,000,000 messages: 14 s at 3,200,000 per second, even if Streams handles none.
      */
@@ -86,11 +91,7 @@ final class KafkaCluster implements AutoCloseable {
             NewTopic input = new NewTopic(INPUT_TOPIC, PeerTraffic.PARTITION_COUNT, (short) NODE_COUNT)
                     .configs(Map.of("retention.bytes", retentionBytes));
             NewTopic output = new NewTopic(OUTPUT_TOPIC, PeerTraffic.PARTITION_COUNT, (short) NODE_COUNT);
-            admin.createTopics(List.of(input, output))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+            awaitResult(admin.createTopics(List.of(input, output)).all());
             for (int node = 0; node < NODE_COUNT; node++) {
                 String stateDirectory = directory.resolve("state-" + node).toString();
                 processes.add(startJava(
@@ -106,6 +107,26 @@ final class KafkaCluster implements AutoCloseable {
                             .all(),
                     groups -> groups.values().stream().allMatch(KafkaCluster::isBalanced));
         }
+    }
+
+    /** Deletes the input that Streams has committed, so that the brokers rarely have to write it to the disk. */
+    BackgroundTask startInputCleaner(Gate gate) {
+        return BackgroundTask.start("input-cleaner", gate, task -> {
+            try (Admin admin = Admin.create(Map.of("bootstrap.servers", getBootstrapServers()))) {
+                while (task.sleepFor(500 * RunClock.MILLISECOND)) {
+                    Map<TopicPartition, RecordsToDelete> records = new HashMap<>();
+                    awaitResult(admin.listConsumerGroupOffsets(StreamsInstance.APPLICATION_ID)
+                                    .partitionsToOffsetAndMetadata())
+                            .forEach((partition, committed) ->
+                                    records.put(partition, RecordsToDelete.beforeOffset(committed.offset())));
+                    awaitResult(admin.deleteRecords(records).all());
+                }
+            }
+        });
+    }
+
+    private static <T> T awaitResult(KafkaFuture<T> future) {
+        return future.toCompletionStage().toCompletableFuture().join();
     }
 
     String getBootstrapServers() {

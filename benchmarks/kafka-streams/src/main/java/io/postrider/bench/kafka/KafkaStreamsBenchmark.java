@@ -1,6 +1,7 @@
 package io.postrider.bench.kafka;
 
 import io.postrider.bench.cluster.Processes;
+import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
@@ -76,7 +77,8 @@ public final class KafkaStreamsBenchmark implements Callable<Integer> {
         Processes.setOwnCpus(generatorCpus);
         try (KafkaCluster cluster = new KafkaCluster(directory, serverCpus)) {
             cluster.startProcesses(fsync);
-            try (KafkaLoad load = new KafkaLoad(cluster.getBootstrapServers(), keyCount, seed, gate)) {
+            try (BackgroundTask _ = cluster.startInputCleaner(gate);
+                    KafkaLoad load = new KafkaLoad(cluster.getBootstrapServers(), keyCount, seed, gate)) {
                 new PeerBenchmark(load.getGenerator(), cluster::readCpuSeconds, report)
                         .measureRate(rate, initialRate, warmUpSeconds, durationSeconds);
                 load.getGenerator().checkOutputs();
