@@ -2,8 +2,14 @@ package io.postrider.cli.command;
 
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
+import io.postrider.protocol.cluster.ClusterStatus.DegradedShard;
 import io.postrider.protocol.cluster.RecoveryMode;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +18,9 @@ import picocli.CommandLine.Option;
 /** {@code postrider recover}. */
 @Command(name = "recover", description = "Revive the shards that have lost their quorum for good.")
 public final class RecoverCommand implements Runnable {
+    private static final int POLL_COUNT = 8;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
+
     private static final class Selection {
         @Option(
                 names = "--trust-disks",
@@ -42,11 +51,18 @@ public final class RecoverCommand implements Runnable {
                     .getOutput()
                     .out()
                     .println(shardIds.isEmpty() ? "No shard was recovered" : "Recovered shards " + shardIds);
-            List<String> waitingShards = connection.getClient().getStatus().join().degradedShards().stream()
-                    .filter(shard -> !shard.hasLeader())
-                    .map(shard ->
-                            "\n  shard " + shard.shardId() + ": " + Output.escapeControlCharacters(shard.reason()))
-                    .toList();
+            List<String> waitingShards =
+                    listLeaderlessShards(
+                                    () -> connection
+                                            .getClient()
+                                            .getStatus()
+                                            .join()
+                                            .degradedShards(),
+                                    POLL_INTERVAL)
+                            .stream()
+                            .map(shard -> "\n  shard " + shard.shardId() + ": "
+                                    + Output.escapeControlCharacters(shard.reason()))
+                            .toList();
             if (!waitingShards.isEmpty()) {
                 throw new IllegalStateException(
                         waitingShards.size() + " shards still have no leader:" + String.join("", waitingShards)
@@ -55,5 +71,19 @@ public final class RecoverCommand implements Runnable {
                                         : "\nBring a missing machine back, or use --accept-data-loss to continue from the longest reachable log."));
             }
         }
+    }
+
+    /** Returns the shards that have no leader in any poll, because a single poll can fall into a leadership transfer. */
+    static List<DegradedShard> listLeaderlessShards(Supplier<List<DegradedShard>> poll, Duration interval) {
+        List<DegradedShard> shards =
+                poll.get().stream().filter(shard -> !shard.hasLeader()).toList();
+        for (int pollCount = 1; pollCount < POLL_COUNT && !shards.isEmpty(); pollCount++) {
+            LockSupport.parkNanos(interval.toNanos());
+            Set<Integer> shardIds = shards.stream().map(DegradedShard::shardId).collect(Collectors.toSet());
+            shards = poll.get().stream()
+                    .filter(shard -> !shard.hasLeader() && shardIds.contains(shard.shardId()))
+                    .toList();
+        }
+        return shards;
     }
 }
