@@ -3,6 +3,7 @@ package io.postrider.simulator.check;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.ReceivedMessage;
@@ -94,6 +95,23 @@ final class HandlingChecker extends Checker {
             history.mailboxes.values().stream()
                     .filter(HandlingChecker::hasConsumer)
                     .forEach(consumedMailboxes::add);
+        } else if (command instanceof Command.FailRun failure
+                && failure.message().startsWith("the group cannot have")) {
+            countTimerRefusal(failure.run());
+        }
+    }
+
+    /** The leader fails such a run after the engine has completed it. That may suspend a group, but never skips a message by itself. */
+    private void countTimerRefusal(Command.RunId run) {
+        MailboxHistory mailbox = Objects.requireNonNull(history.mailboxes.get(run.mailboxId()));
+        Group group = mailbox.state.findGroup(run.groupId());
+        if (group != null
+                && mailbox.state.epoch == run.epoch()
+                && group.version == run.version()
+                && group.definition.onError() == GroupSpec.ErrorPolicy.SUSPEND
+                && group.cursor < Math.min(group.getStopOffset(), mailbox.events.size())
+                && mailbox.events.get((int) group.cursor).message() instanceof SentMessage message) {
+            failureCounts.merge(new Attempt(message.id, group.getName()), 1, Integer::sum);
         }
     }
 

@@ -20,8 +20,10 @@ import io.postrider.simulator.environment.SimulatedPages;
 import io.postrider.simulator.environment.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A node's identity and disks, and the process that currently runs its {@link NodeRuntime}. */
@@ -36,6 +38,7 @@ public final class SimulatedNode {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<SimulatedEngine> engines = new ArrayList<>();
     private final List<SimulatedDisk> disks = new ArrayList<>();
+    private final Set<Integer> joinedShardIds = new HashSet<>();
     private @Nullable SimulatedProcess process;
     private @Nullable NodeRuntime runtime;
     private SimulatedPages pages;
@@ -105,6 +108,17 @@ public final class SimulatedNode {
         return replicas;
     }
 
+    /** Returns whether {@code replica} has finished its first recovery, in this process or an earlier one. */
+    public boolean hasJoinedShard(ObservedReplica replica) {
+        return replica.isParticipating() || joinedShardIds.contains(replica.getShardId());
+    }
+
+    public void recordJoinedShards() {
+        getReplicas().stream()
+                .filter(ObservedReplica::isParticipating)
+                .forEach(replica -> joinedShardIds.add(replica.getShardId()));
+    }
+
     /** Starts a process on the node's disks, unless one is running. */
     public void start() {
         if (process != null) {
@@ -144,7 +158,8 @@ public final class SimulatedNode {
         if (process == failed) {
             cluster.getScheduler().trace(() -> "fatal error: " + cause);
             cluster.getCoverage().count("exit after a disk error");
-            kill();
+            // The failed write may have held the end of a recovery.
+            endProcess();
             cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, machine::start);
         }
     }
@@ -183,6 +198,11 @@ public final class SimulatedNode {
 
     /** Ends the process as SIGKILL does: its connections close, and its unsynced writes stay in the page cache. */
     public void kill() {
+        recordJoinedShards();
+        endProcess();
+    }
+
+    private void endProcess() {
         if (process == null) {
             return;
         }

@@ -7,7 +7,6 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Scheduler;
-import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -31,9 +30,8 @@ final class ManualRepairs {
         scheduler.scheduleMs(DRAIN_DELAY_MS, () -> {
             if (cluster.getNodes().stream()
                     .flatMap(node -> node.getReplicas().stream())
-                    .map(ObservedReplica::getReplica)
-                    .anyMatch(replica -> replica.getMembership().version() == Membership.INITIAL_VERSION
-                            && replica.getStatus().term() == 0)) {
+                    .anyMatch(replica -> replica.getReplica().getMembership().version() == Membership.INITIAL_VERSION
+                            && !replica.getNode().hasJoinedShard(replica))) {
                 trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
             }
         });

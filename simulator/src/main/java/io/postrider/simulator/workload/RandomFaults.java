@@ -96,10 +96,10 @@ public final class RandomFaults implements ClusterObserver {
         addFault("new machine", 1, _ -> addMachine());
         addFault("drain", 1, this::replaceMachine);
         addFault("drain of a node", 3, this::drainSecondNode);
-        addFault(
-                "failed fsync",
-                1,
-                machine -> scheduler.drawElement(machine.getDisks()).failNextSync());
+        addFault("failed fsync", 1, machine -> {
+            machine.getNodes().forEach(SimulatedNode::recordJoinedShards);
+            scheduler.drawElement(machine.getDisks()).failNextSync();
+        });
         addDataLoss("corrupt file", 3, this::corruptFiles);
         addDataLoss(
                 "old disk",
