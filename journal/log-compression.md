@@ -26,3 +26,17 @@ disk stalls became rare in the traces. We expected p99 to fall too, and it did n
 
 Padding caps the ratio at 4, so that limits on log bytes still bound the work of applying them. The simulator's durability
 check searched synced bytes for message bodies, and now also decompresses the records that it finds there.
+
+## On a saturated disk
+
+The entries of `peer` shrink by only 12%. Compressing them always lowered the rate in overload from 8,120,000 to 7,720,000 messages/s.
+It pays only while the disk is the limit, which shows in the size of the log's batches: mostly 3 to 5.5 MiB then, and below 2 MiB when the cores are the limit.
+
+One run each at 4,200,000 messages/s offered, with writes capped at 1.5 GB/s:
+
+| Saving of a sixteenth accepted | Handled per second | Per CPU second |
+|---|---|---|
+| Never | 3,790,000 | 594,000 |
+| From batches of 2.5 MiB (chosen) | 4,100,000 | 488,000 |
+
+A threshold of 1.5 MiB lies within the range of saturated cores, where compression makes the overload worse.

@@ -117,3 +117,5 @@ it does not explain the whole gap to `dd`. The log was still growing onto new bl
 
 Fewer bytes would help on such a disk. Shorter run headers would save 7%, and need a new log command. Writing bodies on two
 replicas only would save almost a third, and was rejected without a trial: the loss of one disk would leave a single copy.
+
+The size of the log was the cause; see [checkpoints.md](checkpoints.md).

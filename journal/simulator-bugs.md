@@ -56,3 +56,7 @@ could have hidden a failure of automatic repair.
 A run of 5,500 seeds with mostly two nodes per machine and three times as many lost machines and drains had one stall. A
 node was down while its new shard started, and one of the other two voters was then destroyed. An empty replica cannot rule
 out a rolled-back disk, so it rightly waits for `recover --trust-disks`. The simulated operator now runs it in that case.
+
+Two of the first 100,000 seeds with checkpoints failed, both through gaps in the model. In 1072772 a refused timer was one of a group's three
+failed attempts, and the checker counted only exceptions. In 1004869 the fsync that ended a voter's first recovery failed after another voter
+was lost. That is the case above, which the simulated operator had recognized only by a term of 0.
