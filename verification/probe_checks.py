@@ -2,7 +2,7 @@
 
 from collections import Counter
 from functools import partial
-from itertools import pairwise, product
+from itertools import chain, pairwise, product
 
 from history import compute_overlap_ms
 
@@ -23,6 +23,7 @@ MIN_TRAFFIC_AGE_MS = 60_000
 MAX_EXPIRY_DELAY_MINUTES = 6
 RETRANSMISSION_TIMEOUT_MS = 1500
 UNANSWERED_TRANSMISSION_TEXT = "another transmission of the request may still be applied"
+MAX_EARLY_UNKNOWN_REFUSALS_PER_FAULT = 2
 CHECKPOINT_BYTES_PER_SECOND = 16 << 20
 
 
@@ -65,6 +66,19 @@ def check_controllers(history):
                 yield f"{call['prefix']}: {operation} had the outcome notApplied, but applied later"
         if [letter["message"].startswith("VETOED") for letter in result["deadLetters"]] != [True] * vetoed_effect_count:
             yield f"{call['prefix']}: expected {vetoed_effect_count} vetoed effects, but found {result['deadLetters']}"
+
+
+def check_unknown_refusals(history):
+    """Faults can cover a whole run, but each interrupts only the calls that are in flight when it starts or ends."""
+    vetoes = [call["result"]["installed"]["refusals"].values() for call in history.calls["probeControllers"]]
+    suspensions = [call["result"]["refusal"] for call in history.calls["probeSuspension"]]
+    for errors in (chain.from_iterable(vetoes), suspensions):
+        unknown = [error for error in errors if error and error["outcome"] == "unknown"]
+        early = [error for error in unknown if error["endMs"] - error["startMs"] < RETRANSMISSION_TIMEOUT_MS]
+        for fault in history.calls["fault"]:
+            overlapping = [error for error in early if compute_overlap_ms(error, [fault]) > 0]
+            if len(overlapping) > MAX_EARLY_UNKNOWN_REFUSALS_PER_FAULT:
+                yield f"{len(overlapping)} refusals were unknown without a timeout during {fault}: {overlapping}"
 
 
 def check_limits(history):
@@ -218,6 +232,7 @@ def check_idle_mailboxes(history):
 
 CHECKS = [
     check_controllers,
+    check_unknown_refusals,
     check_limits,
     check_large_messages,
     check_bursts,

@@ -193,6 +193,15 @@ class CheckTest(unittest.TestCase):
         self.find_calls("fault")[0]["startMs"] = 0
         self.assertEqual(list(probe_checks.check_controllers(self.history)), [])
 
+    def test_rejects_repeated_unknown_vetoes_during_one_fault(self):
+        self.find_calls("fault")[0]["startMs"] = 0
+        refusals = self.find_result("probeControllers", lambda result: result["hooks"])["installed"]["refusals"]
+        error = {"outcome": "unknown", "startMs": 0, "endMs": 10}
+        refusals.update(create=error, attach=error)
+        self.assertEqual(list(probe_checks.check_unknown_refusals(self.history)), [])
+        refusals["move"] = error
+        self.assert_violation(probe_checks.check_unknown_refusals, "3 refusals were unknown")
+
     def test_rejects_a_vetoed_attach_that_applies_later(self):
         result = self.find_result("probeControllers", lambda result: "allowAttach" in result["hooks"])
         result["isAppliedLater"] = {"attach": True}

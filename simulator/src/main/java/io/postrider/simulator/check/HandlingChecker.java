@@ -1,5 +1,6 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
@@ -10,6 +11,7 @@ import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
@@ -42,6 +44,9 @@ final class HandlingChecker extends Checker {
     /** The failed runs without a message that no dead letter has accounted for. */
     private final Map<EventAttempt, Integer> eventFailureCounts = new HashMap<>();
 
+    /** The completed runs that set a timer, and that no refusal has accounted for. */
+    private final Map<Attempt, Integer> timerRunCounts = new HashMap<>();
+
     private record Attempt(int messageId, String group) {}
 
     private record EventAttempt(String mailbox, String group, Handler handler) {}
@@ -53,13 +58,12 @@ final class HandlingChecker extends Checker {
     @Override
     void onRunExecuted(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        if (message != null && run.hasFailed()) {
-            failureCounts.merge(
-                    new Attempt(
-                            history.identifyMessage(message.body()).id,
-                            run.getInvocation().definition().name()),
-                    1,
-                    Integer::sum);
+        if (message != null
+                && (run.hasFailed() || run.getEffects().stream().anyMatch(Effect.SetTimer.class::isInstance))) {
+            Attempt attempt = new Attempt(
+                    history.identifyMessage(message.body()).id,
+                    run.getInvocation().definition().name());
+            (run.hasFailed() ? failureCounts : timerRunCounts).merge(attempt, 1, Integer::sum);
         } else if (run.hasFailed()) {
             Invocation invocation = run.getInvocation();
             eventFailureCounts.merge(
@@ -96,7 +100,8 @@ final class HandlingChecker extends Checker {
                     .filter(HandlingChecker::hasConsumer)
                     .forEach(consumedMailboxes::add);
         } else if (command instanceof Command.FailRun failure
-                && failure.message().startsWith("the group cannot have")) {
+                && failure.message().startsWith("the group cannot have")
+                && cluster.getCoverage().getCount(SimulatedNode.HEAP_USAGE_CHANGE) > 0) {
             countTimerRefusal(failure.run());
         }
     }
@@ -111,7 +116,11 @@ final class HandlingChecker extends Checker {
                 && group.definition.onError() == GroupSpec.ErrorPolicy.SUSPEND
                 && group.cursor < Math.min(group.getStopOffset(), mailbox.events.size())
                 && mailbox.events.get((int) group.cursor).message() instanceof SentMessage message) {
-            failureCounts.merge(new Attempt(message.id, group.getName()), 1, Integer::sum);
+            Attempt attempt = new Attempt(message.id, group.getName());
+            if (timerRunCounts.getOrDefault(attempt, 0) > 0) {
+                timerRunCounts.merge(attempt, -1, Integer::sum);
+                failureCounts.merge(attempt, 1, Integer::sum);
+            }
         }
     }
 

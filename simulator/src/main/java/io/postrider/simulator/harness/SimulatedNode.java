@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's identity and disks, and the process that currently runs its {@link NodeRuntime}. */
 public final class SimulatedNode {
+    public static final String HEAP_USAGE_CHANGE = "change of the live heap data";
+
     private static final long RESTART_DELAY_MS = 1000;
 
     private final SimulatedCluster cluster;
@@ -39,6 +41,7 @@ public final class SimulatedNode {
     private final List<SimulatedEngine> engines = new ArrayList<>();
     private final List<SimulatedDisk> disks = new ArrayList<>();
     private final Set<Integer> joinedShardIds = new HashSet<>();
+    private final Set<Integer> crashedShardIds = new HashSet<>();
     private @Nullable SimulatedProcess process;
     private @Nullable NodeRuntime runtime;
     private SimulatedPages pages;
@@ -96,6 +99,7 @@ public final class SimulatedNode {
 
     /** Sets what the node measures as the live data in its heap. */
     public void setLiveHeapBytes(long byteCount) {
+        cluster.getCoverage().count(HEAP_USAGE_CHANGE);
         liveHeapBytes = byteCount;
     }
 
@@ -111,6 +115,11 @@ public final class SimulatedNode {
     /** Returns whether {@code replica} has finished its first recovery, in this process or an earlier one. */
     public boolean hasJoinedShard(ObservedReplica replica) {
         return replica.isParticipating() || joinedShardIds.contains(replica.getShardId());
+    }
+
+    /** Returns whether a process of this node has ended while it had a replica of {@code shardId}. */
+    public boolean hasCrashedWithShard(int shardId) {
+        return crashedShardIds.contains(shardId);
     }
 
     public void recordJoinedShards() {
@@ -213,6 +222,7 @@ public final class SimulatedNode {
         endpoints.forEach(Endpoint::closeConnections);
         endpoints.clear();
         engines.clear();
+        getReplicas().forEach(replica -> crashedShardIds.add(replica.getShardId()));
         replicas.clear();
         disks.replaceAll(SimulatedDisk::copyAfterProcessCrash);
     }

@@ -7,6 +7,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -30,11 +31,17 @@ final class ManualRepairs {
         scheduler.scheduleMs(DRAIN_DELAY_MS, () -> {
             if (cluster.getNodes().stream()
                     .flatMap(node -> node.getReplicas().stream())
-                    .anyMatch(replica -> replica.getReplica().getMembership().version() == Membership.INITIAL_VERSION
-                            && !replica.getNode().hasJoinedShard(replica))) {
+                    .anyMatch(ManualRepairs::hasMissedShardStart)) {
                 trustDisksIfStalled(cluster.addClient(Role.OPERATOR).operations());
             }
         });
+    }
+
+    private static boolean hasMissedShardStart(ObservedReplica replica) {
+        return replica.getReplica().getMembership().version() == Membership.INITIAL_VERSION
+                && !replica.getNode().hasJoinedShard(replica)
+                && (replica.getReplica().getStatus().term() == 0
+                        || replica.getNode().hasCrashedWithShard(replica.getShardId()));
     }
 
     /** With one replica gone for good and another rebooted, a shard rightly waits for the operator. */
