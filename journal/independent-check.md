@@ -310,7 +310,52 @@ upgrade had 121 checkpoints while a node of 0.3.0 still ran.
 
 | | Finding | Cause | Resolution |
 |---|---|---|---|
-| G | At fc509eb, `recover --accept-data-loss` once exited with 1 and reported a leaderless shard whose three replicas were up. | Probably a leadership transfer during the command's single final `status`; the logs were not kept. That code is the same at b5791cd. | Open |
+| G | At fc509eb, `recover --accept-data-loss` once exited with 1 and reported a leaderless shard whose three replicas were up. | Probably a leadership transfer during the command's single final `status`; the logs were not kept. That code is the same at b5791cd. | Since cf42c4a the command polls eight times. |
+
+## Seventh pass: dc9556b
+
+Another model that had written none of the code repeated the check after the fix for G. Of the 28 scenarios, one failed with H.
+
+| Commit | Cluster | Faults | Messages | Burst messages | Moves | Violations |
+|---|---|---|---|---|---|---|
+| dc9556b | 6 three-core machines in 3 sites, 12 nodes, TLS | 9 in 610 s | 7,922,821 | 696,320 | 7,704 | 0 |
+| fc509eb, then dc9556b | Local, old clients, shared cores | A rolling upgrade with 11 restarts | 103,192 | 296,960 | 4,756 | 5 (I and J) |
+| fc509eb, then dc9556b | The same on idle cores, because of J | 16 restarts | 114,493 | 307,200 | 6,054 | 0 |
+
+The six machines logged no error; the destroyed one's earlier log was lost with it. It was away for 54 s.
+
+| Fault | Acknowledgement, s | Move, s |
+|---|---|---|
+| SIGKILL | 2.2 | 9.0 |
+| A pause | 2.6 | 6.3 |
+| An isolated machine | 2.7 | 3.4 |
+| A machine that cannot send | 2.3 | 3.8 |
+| Power loss of one machine | 2.0 | 17.3 |
+| Power loss of a site for 18 s (an outage of 43 s) | 32.6 | 37.1 |
+| Power loss of all machines (an outage of 38 s) | 13.2 | 17.9 |
+| One machine lost and one rebooted; `recover --trust-disks` revived 4 shards in 8.3 s (an outage of 35 s) | 35.2 | 35.7 |
+| A seed destroyed and replaced | 2.9 | 14.8 |
+
+### Findings
+
+The three checks are unchanged. The second upgrade does not resolve I, which needs a move at the moment of a failover.
+
+| | Finding | Cause | Resolution |
+|---|---|---|---|
+| H | With no byte free on all three disks, a send got `TIMEOUT` and `notApplied` instead of `DISK_FULL`. | Unconfirmed: the logs were not kept, and 13 attempts each at dc9556b and fc509eb got `DISK_FULL`. A refusal is a log entry, which then fits only in a preallocated segment. At least two attempts at dc9556b had a growing segment on one node; two such nodes would stop commits. | The manual now states this limit. The scenario can fail again. |
+| I | A bulk move that began 7 ms after a SIGTERM ended as `unknown`, and raised two mailboxes' epochs by 2. All nodes had been upgraded. | From the code: `PlacementCalls.ItemMove` moves again if the destination has failed over to outside the target. The documents mentioned four attempts, but not that each can arrive. | Now documented. `check_outcomes` still reports it. |
+| J | One acknowledgement wait of 16.1 s | A killed script sender made its first call after 14.1 s. The simulator and two clusters for H ran on the same cores, which was a mistake. | On idle cores the longest wait was 3.8 s. |
+
+### Two simulator seeds
+
+Commit dc9556b changed the simulator after these seeds failed. Their traces show no error in the product.
+
+| Seed | Trace | Verdict |
+|---|---|---|
+| 1072772 | A heap shortage refused a timer, two runs threw, and the operator skipped the suspended group's message. | The checker missed a documented failure. |
+| 1004869 | A new shard's leader lost its disk while a voter downloaded its first snapshot. That voter exited on a failed fsync 247 ms later. | Two of three replicas had a fault, so the shard must wait. The manual gained this case only with dc9556b. |
+
+With the tighter checks below, both seeds and the first 50,000 from 1,000,000 pass.
 
 ## Tests that their authors changed after a failure
 
@@ -333,3 +378,6 @@ upgrade had 121 checkpoints while a node of 0.3.0 still ran.
 | `RandomSpecs`, and the `ShardSettings` of scripted tests | Seeds from 1,000,000 take checkpoints; the rest get a threshold of 32 or 64 MiB | As strict: no draw, limit or assertion changed. Seeds 1 to 100,000 do not cover checkpoints. |
 | `ReconciliationTest` | Expects a lost creation's name to return, instead of staying lost | Stricter: it also deletes the mailbox. |
 | `RefusalRetryTest` | Adds cases with the outcome `unknown` | As strict: the earlier cases still require `notApplied`. |
+| `HandlingChecker` | Counts a refused timer as a failed attempt | Weaker: it trusted the product's error text. Each refusal now needs a heap shortage earlier in the simulation and its own completed run that set a timer. |
+| `ManualRepairs` | Recovers if a voter never finished its first recovery, instead of only in term 0 | Weaker: it also excused a voter that was stuck without a crash. It now needs term 0 or a crash with that replica. |
+| `is_operation_refusal` | Accepts an explained `unknown` during a fault or after 1.5 s | Weaker: on separate machines each recorded fault lasts until the next, so nearly any time qualified. `check_unknown_refusals` now allows a probe two such refusals below 1.5 s per fault. The six machines had none. |
