@@ -114,8 +114,11 @@ final class HandlingChecker extends Checker {
                 && mailbox.state.epoch == run.epoch()
                 && group.version == run.version()
                 && group.definition.onError() == GroupSpec.ErrorPolicy.SUSPEND
-                && group.cursor < Math.min(group.getStopOffset(), mailbox.events.size())
-                && mailbox.events.get((int) group.cursor).message() instanceof SentMessage message) {
+                && group.cursor < Math.min(group.getStopOffset(), mailbox.events.size())) {
+            SentMessage message = mailbox.events.get((int) group.cursor).message();
+            if (message == null) {
+                return;
+            }
             Attempt attempt = new Attempt(message.id, group.getName());
             if (timerRunCounts.getOrDefault(attempt, 0) > 0) {
                 timerRunCounts.merge(attempt, -1, Integer::sum);
