@@ -17,5 +17,5 @@ public record ShardSettings(
         int sweepPeriodMs,
         int busyMessageCount,
         int checkpointBytes) {
-    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000, 10_000, 6 << 20);
+    public static final ShardSettings DEFAULT = new ShardSettings(2000, 512, 256 << 10, 60_000, 10_000, 32 << 20);
 }
