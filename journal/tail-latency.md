@@ -63,3 +63,18 @@ confirmed. Three later attempts gained nothing in alternating runs:
 | JIT compilers at a low priority, or C1 alone | 45 to 69, above the default's |
 | Compiling handlers after 2,000 calls instead of 50,000 (`f93d373`, removed in `a2b5f7f`) | 63, 57, 49, 70 before; 47, 104, 57, 66 after |
 | A survivor space, as on smaller nodes | Within the default's range |
+
+## Single slow seconds
+
+The misses of release 0.4.0 come with a few seconds whose p99 is 100 to 390 ms. Where we recorded them, acknowledgements were also slow in those seconds.
+In one traced second, hot mailboxes on six shards lagged at once and disk requests took three times as long. No handler was preempted or isolated, and no
+collection exceeded 14 ms. The log grows onto new blocks for the whole run, so we tried checkpoints at this load (`8522f38`, removed). They cut the log from
+10 to 4 GB, but did not remove the slow seconds. Three alternating runs on a dedicated machine, whose host was busy in the first pair:
+
+| Variant | p99, ms | Moving p99, ms |
+|---|---|---|
+| Release 0.4.0 | 55, 64, 48 | 78, 134, 78 |
+| Checkpoints from 6 MiB per period | 54, 78, 65 | 104, 88, 159 |
+
+The nodes also deoptimize compiled methods about four times a second, among them `EntryBuffer.propose` and `Lane.takeGroups` in the traced second.
+A short delay takes branches that were never taken before, so this may lengthen it. Compiling without such traps (`-XX:PerMethodTrapLimit=0`) is untried.
