@@ -38,7 +38,10 @@ public final class NodeLauncher {
         Path compiler = locateGraalCompiler();
         if (Files.isDirectory(compiler)) {
             command.addAll(List.of(
-                    "-XX:+UnlockExperimentalVMOptions", "-XX:+EnableJVMCI", "--upgrade-module-path=" + compiler));
+                    "-XX:+UnlockExperimentalVMOptions",
+                    "-XX:+EnableJVMCI",
+                    "-Djdk.graal.RemoveLoopSafepoints=false",
+                    "--upgrade-module-path=" + compiler));
         }
         Stream<String> inherited = Arrays.stream(
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
