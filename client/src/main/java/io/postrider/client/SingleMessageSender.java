@@ -45,6 +45,7 @@ final class SingleMessageSender {
         PendingMessage message = new PendingMessage(call, body);
         pendingBytes += body.length;
         getStream(mailbox).addMessage(message);
+        call.setAbortHandler(message::describeAbort);
         call.setStep(message);
     }
 
@@ -93,6 +94,13 @@ final class SingleMessageSender {
         @Override
         public boolean isInDoubt() {
             return stream != null && (stream.openCallCount > 1 || stream.channel.isInDoubt());
+        }
+
+        /** Reports a timeout as the refusal that the channel was waiting out, if any. */
+        PostriderException describeAbort(Failure reason) {
+            Failure stallReason =
+                    stream == null || reason.code() != ErrorCode.TIMEOUT ? null : stream.channel.getStallReason();
+            return new PostriderException(stallReason == null ? reason : stallReason, isInDoubt());
         }
 
         /** Runs when the call ends for any reason. */
