@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A reusable cursor over encoded values. Every method throws {@link MalformedDataException} if the input is invalid or
  * the next value has another type. Not thread-safe.
  */
-public final class ValueReader {
+public class ValueReader {
     private byte[] array = Slice.EMPTY.array();
     private int position;
     private int limit;

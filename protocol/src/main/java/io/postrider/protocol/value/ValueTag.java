@@ -38,6 +38,8 @@ public final class ValueTag {
      * That tag is one from {@link #BYTES} to {@link #NULL_PROTOTYPE_OBJECT}.
      */
     public static final int REFERENCE = 17;
+    /** A length, an annotation of that length, then a value. See {@link AnnotatedValue}. */
+    public static final int ANNOTATED = 18;
     /** The tags from this one to 255 are the integers 0 to 127. */
     public static final int SMALL_INTEGER = 128;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Writes encoded values into a reused buffer. After {@code beginObject}, {@code beginArray}, {@code beginSet} or
  * {@code beginMap}, the caller writes exactly the announced number of values. Not thread-safe.
  */
-public final class ValueWriter {
+public class ValueWriter {
     static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
     /** From this length, the JDK's vectorized conversions are worth their two temporary arrays. */
@@ -197,7 +197,7 @@ public final class ValueWriter {
         }
     }
 
-    private static ObjectShape createShape(Map<?, ?> object) {
+    protected static ObjectShape createShape(Map<?, ?> object) {
         String[] keys = new String[object.size()];
         int index = 0;
         for (Object key : object.keySet()) {

@@ -66,15 +66,16 @@ public final class Values {
         return String.valueOf(exception.getMessage()).startsWith(DEPTH_VIOLATION);
     }
 
-    /** Returns a complete briefcase as one encoded value. */
+    /** Returns a complete briefcase as one encoded value, without annotations. */
     public static byte[] encodeBriefcase(BriefcaseChange briefcase) {
         if (briefcase instanceof BriefcaseChange.Whole whole) {
-            return whole.value();
+            return AnnotatedValue.parse(whole.value()).value();
         }
         Map<String, byte[]> fields = collectFields((BriefcaseChange.Patch) briefcase);
         ValueWriter writer =
                 new ValueWriter().beginObject(ObjectShape.of(fields.keySet().toArray(String[]::new)));
-        for (byte[] field : fields.values()) {
+        for (byte[] stored : fields.values()) {
+            byte[] field = AnnotatedValue.parse(stored).value();
             writer.getOutput().writeRaw(field, 0, field.length);
         }
         return writer.toByteArray();

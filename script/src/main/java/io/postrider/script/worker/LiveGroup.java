@@ -89,7 +89,7 @@ public abstract class LiveGroup {
         }
         HeapGuard.checkBriefcaseGrowth(committed == null ? 0 : Briefcase.measureChange(committed), value.length);
         if (value.length > LARGE_BRIEFCASE_BYTES) {
-            setCommitted(value[0] == ValueTag.OBJECT ? splitFields(value) : new BriefcaseChange.Whole(value));
+            setCommitted(splitFields(value));
             return committed;
         }
         // Retaining each new value would make every young collection copy the briefcases of all active groups.
@@ -102,7 +102,11 @@ public abstract class LiveGroup {
         return new BriefcaseChange.Whole(value);
     }
 
-    private static BriefcaseChange splitFields(byte[] value) {
+    /** Returns a large briefcase as one value per top-level key, if it can be stored that way. */
+    protected BriefcaseChange splitFields(byte[] value) {
+        if (value[0] != ValueTag.OBJECT) {
+            return new BriefcaseChange.Whole(value);
+        }
         ValueReader reader = new ValueReader().reset(value);
         ObjectShape shape = reader.beginObject();
         List<BriefcaseChange.KeyChange> fields = new ArrayList<>(shape.getKeyCount());
