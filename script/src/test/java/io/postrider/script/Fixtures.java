@@ -16,6 +16,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.value.Values;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +75,7 @@ public final class Fixtures {
         task.recordPosition = batch.records.getSize();
         task.firstOffset = 100;
         task.nowMs = ACCEPTED_AT_MS;
-        task.timerName = "heartbeat";
+        task.timerNames = List.of("heartbeat");
         task.mustCommit = handler != Handler.MESSAGE;
         return task;
     }

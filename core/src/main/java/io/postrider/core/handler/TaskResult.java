@@ -13,13 +13,19 @@ public sealed interface TaskResult {
 
     /**
      * Everything that the slot did since its load or previous commit. If {@code completedCount} is below the task's
-     * {@code runCount}, the task used up its time slice and the remaining runs did not start.
+     * {@code runCount}, the task ended early and the remaining runs did not start.
      *
      * @param briefcase null if it is unchanged; a complete briefcase after {@code ATTACH}
      */
     record Committed(
             int taskIndex, int completedCount, @Nullable BriefcaseChange briefcase, List<Effect> effects)
             implements TaskResult {}
+
+    /**
+     * All runs completed, the task was not asked to commit, and its effects only set or cancel timers. Nobody can observe
+     * those, so the briefcase stays uncommitted. The next {@link Committed} does not repeat {@code effects}.
+     */
+    record Uncommitted(int taskIndex, int completedCount, List<Effect> effects) implements TaskResult {}
 
     /** The batch used up its time slice before this task started. The slot is loaded and unchanged. */
     record Deferred(int taskIndex) implements TaskResult {

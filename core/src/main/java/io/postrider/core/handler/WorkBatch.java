@@ -44,11 +44,11 @@ public final class WorkBatch {
             GroupDefinition definition,
             @Nullable BriefcaseChange briefcase) {}
 
-    /** Consecutive messages for one group, or one run of any other handler. */
+    /** Consecutive messages or expirations of one group, or one run of any other handler. */
     public static final class Task {
         public int slot;
         public Handler handler = Handler.MESSAGE;
-        /** The number of runs: 1 unless the handler is {@code MESSAGE}, and 0 for a task that only commits. */
+        /** The number of runs: 1 unless the handler is {@code MESSAGE} or {@code TIMER}, and 0 to only commit or do nothing. */
         public int runCount;
         /** The position in {@link WorkBatch#records} of the first message. */
         public int recordPosition;
@@ -56,9 +56,12 @@ public final class WorkBatch {
         public long firstOffset;
         /** {@code ctx.nowMs} for handlers other than {@code MESSAGE}. */
         public long nowMs;
-        /** The first argument of the {@code TIMER} handler. */
-        public String timerName = "";
-        /** Whether to commit even without an effect. Always set for handlers other than {@code MESSAGE}. */
+        /**
+         * For each run of a {@code TIMER} task, the first argument. The task ends early after a run that sets or cancels a
+         * timer whose name comes later in this list.
+         */
+        public List<String> timerNames = List.of();
+        /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
         public boolean mustCommit;
     }
 

@@ -160,6 +160,10 @@ final class HandlerScheduler {
                 LanePolicy.adjustRunLimit(group, task, committed.completedCount());
                 changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
             }
+            case TaskResult.Uncommitted _ -> {
+                requestCommit(group, group.executedOffset + task.runCount);
+                rollBack(group);
+            }
             case TaskResult.Deferred _ -> {}
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);

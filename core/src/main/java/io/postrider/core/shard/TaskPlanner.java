@@ -11,6 +11,7 @@ import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.runtime.EventLoop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Determines the next task of a group and adds it to its lane's batch. */
@@ -155,7 +156,7 @@ final class TaskPlanner {
     private WorkBatch.Task addEventTask(Group group, Event event) {
         WorkBatch.Task task = addTask(group, event.kind(), 1, true);
         task.nowMs = event.acceptedAtMs();
-        task.timerName = event.name();
+        task.timerNames = List.of(event.name());
         return task;
     }
 

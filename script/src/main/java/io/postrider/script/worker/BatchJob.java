@@ -8,7 +8,9 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -169,23 +171,46 @@ final class BatchJob implements Job {
         context.getMonitor().setTimeoutMs(group.getDefinition().timeoutMs());
         if (task.handler == Handler.MESSAGE) {
             runMessages(workspace, task, group);
+        } else if (task.handler == Handler.TIMER) {
+            runExpirations(workspace, task, group);
         } else if (task.runCount > 0) {
             if (task.handler == Handler.ATTACH) {
                 group.setCommitted(null);
             }
             context.setNowMs(task.nowMs);
-            group.runEvent(task.handler, task.timerName);
+            group.runEvent(task.handler, "");
             completedCount = 1;
         }
         if (task.mustCommit
                 || completedCount < task.runCount
-                || !context.getEffects().isEmpty()) {
+                || context.getEffects().needsCommit()) {
             BriefcaseChange change = group.commitBriefcase();
             batch.results.add(new TaskResult.Committed(
                     taskIndex, completedCount, change, context.getEffects().takeEffects()));
             if (task.handler != Handler.MESSAGE && task.handler != Handler.TIMER) {
                 // These events reach idle mailboxes too, and the encoded briefcase is much smaller.
                 group.releaseBriefcase();
+            }
+        } else if (!context.getEffects().isEmpty()) {
+            batch.results.add(new TaskResult.Uncommitted(
+                    taskIndex, completedCount, context.getEffects().takeEffects()));
+        }
+    }
+
+    private void runExpirations(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
+        EffectBuffer effects = workspace.getContext().getEffects();
+        Watchdog watchdog = workspace.getWatchdog();
+        Set<String> laterNames = new HashSet<>(task.timerNames);
+        int startTick = watchdog.getTickCount();
+        workspace.getContext().setNowMs(task.nowMs);
+        for (String name : task.timerNames) {
+            laterNames.remove(name);
+            group.runEvent(Handler.TIMER, name);
+            completedCount++;
+            if (watchdog.getTickCount() - startTick >= getTaskTicks()
+                    || effects.hasRunChangedTimer(laterNames)
+                    || !effects.tryBeginRun()) {
+                return;
             }
         }
     }

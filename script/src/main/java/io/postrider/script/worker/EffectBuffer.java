@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ public final class EffectBuffer {
     private List<Effect> effects = new ArrayList<>();
     private long byteCount;
     private long runStartByteCount;
+    private int runStartIndex;
+    private boolean needsCommit;
 
     EffectBuffer(Limits limits) {
         this.limits = limits;
@@ -39,6 +42,10 @@ public final class EffectBuffer {
 
     /** Throws {@link IllegalArgumentException} if a part of {@code effect} is invalid or exceeds a limit. */
     public void addEffect(Effect effect) {
+        boolean isTimerEffect = effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer;
+        if (isTimerEffect && !effects.isEmpty() && effect.equals(effects.getLast())) {
+            return;
+        }
         long newByteCount = byteCount + EFFECT_OVERHEAD_BYTES + checkEffect(effect);
         if (newByteCount - runStartByteCount > limits.maxOutboxBytes()) {
             throw new LimitExceededException("the effects of this run have " + (newByteCount - runStartByteCount)
@@ -46,6 +53,22 @@ public final class EffectBuffer {
         }
         byteCount = newByteCount;
         effects.add(effect);
+        needsCommit |= !isTimerEffect;
+    }
+
+    boolean needsCommit() {
+        return needsCommit;
+    }
+
+    /** Returns whether the current run has set or cancelled a timer with one of {@code names}. */
+    boolean hasRunChangedTimer(Set<String> names) {
+        for (Effect effect : effects.subList(runStartIndex, effects.size())) {
+            if ((effect instanceof Effect.SetTimer set && names.contains(set.name()))
+                    || (effect instanceof Effect.CancelTimer cancel && names.contains(cancel.name()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isEmpty() {
@@ -55,6 +78,7 @@ public final class EffectBuffer {
     /** Returns false if the task must end, and otherwise starts the accounting for its next run. */
     boolean tryBeginRun() {
         runStartByteCount = byteCount;
+        runStartIndex = effects.size();
         return byteCount < TASK_BYTES;
     }
 
@@ -66,6 +90,8 @@ public final class EffectBuffer {
         effects = new ArrayList<>();
         byteCount = 0;
         runStartByteCount = 0;
+        runStartIndex = 0;
+        needsCommit = false;
         return Collections.unmodifiableList(taken);
     }
 

@@ -104,8 +104,10 @@ final class SimulatedWorker implements HandlerWorker {
         Slot slot = slots.get(task.slot);
         requireContract(slot != null, "the slot of a task is empty");
         requireContract(
-                task.handler == Handler.MESSAGE || (task.mustCommit && task.runCount <= 1),
-                "a task other than MESSAGE must commit and have at most one run");
+                task.handler == Handler.MESSAGE
+                        || task.handler == Handler.TIMER
+                        || (task.mustCommit && task.runCount <= 1),
+                "a task other than MESSAGE or TIMER must commit and have at most one run");
         ByteReader records = new ByteReader(batch.records.toSlice());
         if (task.handler == Handler.MESSAGE && task.runCount > 0) {
             records.skip(task.recordPosition);
@@ -126,17 +128,32 @@ final class SimulatedWorker implements HandlerWorker {
                 effects.addAll(run.getEffects());
             }
             completedCount++;
-            if (scheduler.drawChance(runtime.faults.partialCommit())) {
+            if (scheduler.drawChance(runtime.faults.partialCommit())
+                    || (task.handler == Handler.TIMER
+                            && effects.stream()
+                                    .map(SimulatedWorker::getTimerName)
+                                    .anyMatch(task.timerNames.subList(completedCount, task.runCount)::contains))) {
                 break;
             }
         }
-        if (completedCount == task.runCount && effects.isEmpty() && !task.mustCommit) {
-            return null;
+        if (completedCount == task.runCount
+                && !task.mustCommit
+                && effects.stream().noneMatch(effect -> getTimerName(effect).isEmpty())) {
+            return effects.isEmpty() ? null : new TaskResult.Uncommitted(taskIndex, completedCount, effects);
         }
         if (slot.head != null && slot.head.unencodable) {
             return new TaskResult.Failed(taskIndex, task.runCount, "the briefcase cannot be encoded", "");
         }
         return new TaskResult.Committed(taskIndex, completedCount, slot.commitChanges(), effects);
+    }
+
+    /** Returns "" unless {@code effect} sets or cancels a timer. */
+    private static String getTimerName(Effect effect) {
+        return switch (effect) {
+            case Effect.SetTimer set -> set.name();
+            case Effect.CancelTimer cancel -> cancel.name();
+            default -> "";
+        };
     }
 
     private Invocation createInvocation(Slot slot, WorkBatch.Task task, ByteReader records, int runIndex) {
@@ -149,7 +166,7 @@ final class SimulatedWorker implements HandlerWorker {
                 slot.load.definition(),
                 task.handler,
                 message,
-                task.handler == Handler.TIMER ? task.timerName : "",
+                task.handler == Handler.TIMER ? task.timerNames.get(runIndex) : "",
                 message == null ? task.nowMs : message.acceptedAtMs());
     }
 
