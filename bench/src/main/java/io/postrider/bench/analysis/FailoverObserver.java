@@ -8,40 +8,51 @@ import io.postrider.bench.load.RunClock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.HdrHistogram.Histogram;
 
-/** Measures how long acknowledgements stop after a fault, and how long latency takes to return to normal. */
+/** Measures how long acknowledgements stop after a fault, and the latency during the fault and after its end. */
 public final class FailoverObserver implements LoadObserver {
-    /** The messages intended within this time after the fault reveal when acknowledgements resumed. */
+    /** The messages intended within this time of the fault reveal for how long acknowledgements stopped. */
     private static final long PROBE_MICROS = 100 * RunClock.MILLISECOND;
 
     private static final long BASELINE_MICROS = 3 * RunClock.SECOND;
-    private static final long BUCKET_MICROS = 100 * RunClock.MILLISECOND;
+    private static final long ADAPTATION_MICROS = 5 * RunClock.SECOND;
+private static final long BUCKET_MICROS = 100 * RunClock.MILLISECOND;
     private static final long MIN_THRESHOLD_MICROS = 50 * RunClock.MILLISECOND;
     private static final int NORMAL_BUCKET_COUNT = 10;
 
     private final Histogram baseline = Latencies.createHistogram();
-    private final IntArrayList outputCounts = new IntArrayList();
+    private final Histogram adapted = Latencies.createHistogram();
+private final IntArrayList outputCounts = new IntArrayList();
     private final IntArrayList slowOutputCounts = new IntArrayList();
     private long faultMicros = Long.MAX_VALUE;
     private long thresholdMicros;
-    private long resumeMicros;
+    private long faultEndMicros = Long.MAX_VALUE;
+private long outageMicros;
+private long faultMaxMicros;
+private long returnMaxMicros;
 
     /** Sets the time at which the fault will be injected. */
     public synchronized void scheduleFault(long timeMicros) {
-        faultMicros = timeMicros;
-    }
+        faultMicros = timeMicros; }
+
+public synchronized void scheduleFaultEnd(long timeMicros) { faultEndMicros = timeMicros; }
 
     @Override
     public synchronized void onAck(LoadChannel channel, long sequence, long intendedMicros, long nowMicros) {
-        if (intendedMicros - PROBE_MICROS <= faultMicros) {
-            resumeMicros = nowMicros;
-        }
+        if (Math.abs(faultMicros - intendedMicros) <= PROBE_MICROS) { outageMicros = Math.max(outageMicros, nowMicros - intendedMicros); }
     }
 
     @Override
     public synchronized void onOutput(long intendedMicros, long nowMicros) {
-        if (nowMicros < faultMicros) {
+        long latencyMicros = nowMicros - intendedMicros;
+if (intendedMicros >= faultEndMicros) {
+ returnMaxMicros = Math.max(returnMaxMicros, latencyMicros);
+} else if (nowMicros >= faultMicros) {
+ faultMaxMicros = Math.max(faultMaxMicros, latencyMicros);
+ if (intendedMicros - faultMicros >= ADAPTATION_MICROS) { adapted.recordValue(latencyMicros); }
+}
+if (nowMicros < faultMicros) {
             if (nowMicros >= faultMicros - BASELINE_MICROS) {
-                baseline.recordValue(nowMicros - intendedMicros);
+                baseline.recordValue(latencyMicros);
             }
         } else if (intendedMicros >= faultMicros) {
             if (thresholdMicros == 0) {
@@ -49,13 +60,13 @@ public final class FailoverObserver implements LoadObserver {
             }
             int bucket = (int) ((intendedMicros - faultMicros) / BUCKET_MICROS);
             addCount(outputCounts, bucket, 1);
-            addCount(slowOutputCounts, bucket, nowMicros - intendedMicros > thresholdMicros ? 1 : 0);
+            addCount(slowOutputCounts, bucket, latencyMicros > thresholdMicros ? 1 : 0);
         }
     }
 
-    /** Returns the time from the fault until the last acknowledgement of a message intended up to 100 ms after it. */
+    /** Returns the longest wait for the acknowledgement of a message intended within 100 ms of the fault. */
     public synchronized double getFailoverMs() {
-        return RunClock.toMillis(resumeMicros - faultMicros);
+        return RunClock.toMillis(outageMicros);
     }
 
     /**
@@ -77,7 +88,11 @@ public final class FailoverObserver implements LoadObserver {
         report.addFigure("failoverMs", getFailoverMs())
                 .addFigure("catchUpMs", computeCatchUpMs())
                 .addFigure("caughtUp", !Double.isNaN(computeCatchUpMs()))
-                .addFigure("normalLatencyMs", RunClock.toMillis(thresholdMicros));
+                .addFigure("normalLatencyMs", RunClock.toMillis(thresholdMicros))
+.addFigure("baselineP99Ms", Latencies.copyOf(baseline).getPercentileMs(99))
+.addFigure("faultLatencyMaxMs", RunClock.toMillis(faultMaxMicros))
+.addFigure("adaptedP99Ms", Latencies.copyOf(adapted).getPercentileMs(99))
+.addFigure("returnLatencyMaxMs", RunClock.toMillis(returnMaxMicros));
     }
 
     private static void addCount(IntArrayList counts, int bucket, int increment) {

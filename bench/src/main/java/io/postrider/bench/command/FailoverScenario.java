@@ -1,75 +1,142 @@
 package io.postrider.bench.command;
 
-import io.postrider.bench.analysis.FailoverObserver;
+import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
-import io.postrider.bench.campaign.PhaseRecord;
-import io.postrider.bench.cluster.BenchCluster;
-import io.postrider.bench.cluster.OwnedCluster;
+import java.util.concurrent.CompletionException;
+import io.postrider.bench.analysis.FailoverObserver;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.bench.load.LoadPhase;
+import io.postrider.server.local.LocalCluster;
+import io.postrider.server.local.LocalClusterOptions;
+import io.postrider.server.local.LocalNode;
+import io.postrider.bench.faults.MachineFaults;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.postrider.bench.cluster.OwnedCluster;
+import io.postrider.bench.campaign.PhaseRecord;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
-import io.postrider.bench.mailbox.LoadContext;
-import io.postrider.server.local.LocalCluster;
-import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Target;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-@Command(
-        name = "failover",
-        description = "The campaign at half its rate while a machine is killed and, another time, frozen.")
+@Command(name = "failover", description = "The campaign at half its rate while machines fail and return, one at a time.")
 final class FailoverScenario extends Scenario {
+    private static final long BASELINE_MICROS = 4 * RunClock.SECOND;
+    private static final long SETTLED_MICROS = 4 * RunClock.SECOND;
+    private static final long MOVE_TIMEOUT_MICROS = 180 * RunClock.SECOND;
+    private static final int DEFAULT_WARM_UP_SECONDS = 20;
+
+    @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Any of ${COMPLETION-CANDIDATES} (default: kill,freeze).")
+    List<MachineFaults.Kind> kinds = List.of(MachineFaults.Kind.KILL, MachineFaults.Kind.FREEZE);
+
+    private @Nullable MachineFaults faults;
+
+    @Override
+    public Integer call() {
+        try (MachineFaults opened = new MachineFaults()) {
+            faults = opened;
+            clusterOptions.addServerJvmOptions(opened.createJvmOptions(kinds));
+            return super.call();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     @Override
     void prepareOptions() {
         requireOwnCluster("failover");
     }
 
     @Override
+    void configureCluster(LocalClusterOptions settings) {
+        Objects.requireNonNull(faults).configureLinks(kinds, settings);
+    }
+
+    @Override
     void runScenario(BenchCluster cluster, Report report) {
-        OwnedCluster owned = cluster.findOwnedCluster().orElseThrow();
-        LocalCluster processes = owned.getProcesses();
-        LoadPhase phase =
-                createPhase(getRate(computeCampaignRate() / 2), getDurationSeconds(20), CampaignPlan.OUTPUT_INTERVAL);
-        CampaignPlan plan =
-                CampaignPlan.withMoves(createCampaignLayout(cluster, getMailboxCount()), seed, getMovesPerMinute());
+        int machineCount = cluster.findOwnedCluster().orElseThrow().getMachineCount();
+        LoadPhase phase = LoadPhase.withWarmUp(getRate(computeCampaignRate() / 2), Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS), LoadPhase.OPEN_ENDED, CampaignPlan.OUTPUT_INTERVAL);
+        CampaignPlan plan = CampaignPlan.withMoves(createCampaignLayout(cluster, getMailboxCount()), seed, getMovesPerMinute());
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
-        int killedIndex = new SplittableRandom(seed).nextInt(owned.getMachineCount());
-        int frozenIndex = (killedIndex + 1) % owned.getMachineCount();
+        int machineIndex = new SplittableRandom(seed).nextInt(machineCount);
         try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
-            runFault(
-                    campaign,
-                    phase,
-                    "killed machine-" + killedIndex,
-                    () -> processes.killMachine(killedIndex),
-                    () -> processes.restartMachine(killedIndex),
-                    report);
-            cluster.waitUntilRecovered(true);
-            runFault(
-                    campaign,
-                    phase,
-                    "froze machine-" + frozenIndex,
-                    () -> processes.pauseMachine(frozenIndex),
-                    () -> processes.resumeMachine(frozenIndex),
-                    report.addSection("frozen"));
+            for (MachineFaults.Kind kind : kinds) {
+                measureFault(cluster, campaign, phase, kind, machineIndex++ % machineCount, report.addRow("faults"));
+            }
             campaign.checkVerdicts().addFigures(report);
         }
     }
 
-    /** Injects the fault after a fifth of the window, and undoes it when the window has ended. */
-    private static void runFault(
-            Campaign campaign, LoadPhase phase, String description, Runnable inject, Runnable undo, Report report) {
+    private void measureFault(BenchCluster cluster, Campaign campaign, LoadPhase phase, MachineFaults.Kind kind, int machineIndex, Report report) {
+        OwnedCluster owned = cluster.findOwnedCluster().orElseThrow();
+        String mailbox = cluster.getPrefix() + "move-probe";
+        cluster.getClient().createMailbox(mailbox, getTarget((machineIndex + 1) % owned.getMachineCount())).join();
+        report.addFigure("fault", kind.toString());
         FailoverObserver observer = new FailoverObserver();
         PhaseRecord record = campaign.runPhase(phase, observer, running -> {
-            long faultMicros = running.getWindowStartMicros() + running.getWindowMicros() / 5;
+            long faultMicros = running.getWindowStartMicros() + BASELINE_MICROS;
+            long endMicros = faultMicros + getDurationSeconds(15) * RunClock.SECOND;
+            long initialElectionCount = countElections(owned.getProcesses());
             observer.scheduleFault(faultMicros);
-            RunClock.sleepUntil(faultMicros);
-            inject.run();
-            Progress.printLine("%s", description);
-            RunClock.sleepUntil(running.getWindowEndMicros());
-            undo.run();
+            observer.scheduleFaultEnd(endMicros);
+            try {
+                RunClock.sleepUntil(faultMicros);
+                Progress.printLine("fault %s on machine-%d", kind, machineIndex);
+                Objects.requireNonNull(faults).injectFault(owned, kind, machineIndex, endMicros);
+                Progress.printLine("the fault has ended");
+                moveMailbox(cluster, mailbox, machineIndex, endMicros + MOVE_TIMEOUT_MICROS);
+                report.addFigure("returnMoveMs", RunClock.toMillis(RunClock.getMicros() - endMicros));
+                cluster.waitUntilRecovered(true);
+                RunClock.sleepFor(SETTLED_MICROS);
+                report.addFigure("electionCount", countElections(owned.getProcesses()) - initialElectionCount);
+            } finally {
+                running.endWindow();
+            }
         });
         observer.addFigures(report);
-        record.addFigures(report);
+        report.addFigure("complete", record.load().complete());
+        cluster.getClient().deleteMailbox(Selector.of(mailbox), true).join();
+    }
+
+    /** Repeats the move while it is refused because the machine leads no shard. */
+    private static void moveMailbox(BenchCluster cluster, String mailbox, int machineIndex, long deadlineMicros) {
+        while (true) {
+            try {
+                cluster.getClient().moveMailbox(Selector.of(mailbox), getTarget(machineIndex)).join();
+                return;
+            } catch (CompletionException exception) {
+                if (RunClock.getMicros() > deadlineMicros || !(exception.getCause() instanceof PostriderException refusal && refusal.isRetryable())) {
+                    throw exception;
+                }
+                RunClock.sleepFor(100 * RunClock.MILLISECOND);
+            }
+        }
+    }
+
+    private static Target getTarget(int machineIndex) {
+        return Target.ofMachine("machine-" + machineIndex);
+    }
+
+    private static long countElections(LocalCluster processes) {
+        long count = 0;
+        for (LocalNode node : processes.listNodes()) {
+            try (Stream<String> lines = Files.lines(processes.getLogFile(node))) {
+                count += lines.filter(line -> line.contains("elected leader")).count();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+        return count;
     }
 }

@@ -1,5 +1,7 @@
 package io.postrider.bench.faults;
 
+import io.postrider.bench.load.RunClock;
+import java.util.function.ToLongFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,9 +25,13 @@ public final class PartitionProxy implements AutoCloseable {
 
     private final Map<Route, ServerSocket> listeners = new HashMap<>();
     private Predicate<Direction> blocked = _ -> false;
+private volatile ToLongFunction<Direction> delayMicros = _ -> 0;
 
     /** The traffic from one machine to another, on connections opened by either. */
-    public record Direction(int sourceMachine, int destinationMachine) {}
+    public record Direction(int sourceMachine, int destinationMachine) {
+/** Returns whether exactly one end is {@code machineIndex}. */
+boolean crossesBoundaryOf(int machineIndex) { return (sourceMachine == machineIndex) != (destinationMachine == machineIndex); }
+}
 
     private record Route(Direction direction, int destinationPort) {}
 
@@ -39,8 +45,10 @@ public final class PartitionProxy implements AutoCloseable {
     /** Replaces the set of blocked directions. */
     public synchronized void setBlocked(Predicate<Direction> directions) {
         blocked = directions;
-        notifyAll();
-    }
+        notifyAll(); }
+
+/** Delays each read of up to 64 KiB, which also limits the bandwidth. */
+public void setDelayMicros(ToLongFunction<Direction> delays) { delayMicros = delays; }
 
     @Override
     public synchronized void close() {
@@ -97,7 +105,8 @@ public final class PartitionProxy implements AutoCloseable {
             byte[] buffer = new byte[BUFFER_BYTES];
             while (true) {
                 int length = input.read(buffer);
-                waitUntilUnblocked(direction);
+                RunClock.sleepFor(delayMicros.applyAsLong(direction));
+waitUntilUnblocked(direction);
                 if (length < 0) {
                     return;
                 }
