@@ -15,42 +15,49 @@ public final class FailoverObserver implements LoadObserver {
 
     private static final long BASELINE_MICROS = 3 * RunClock.SECOND;
     private static final long ADAPTATION_MICROS = 5 * RunClock.SECOND;
-private static final long BUCKET_MICROS = 100 * RunClock.MILLISECOND;
+    private static final long BUCKET_MICROS = 100 * RunClock.MILLISECOND;
     private static final long MIN_THRESHOLD_MICROS = 50 * RunClock.MILLISECOND;
     private static final int NORMAL_BUCKET_COUNT = 10;
 
     private final Histogram baseline = Latencies.createHistogram();
     private final Histogram adapted = Latencies.createHistogram();
-private final IntArrayList outputCounts = new IntArrayList();
+    private final IntArrayList outputCounts = new IntArrayList();
     private final IntArrayList slowOutputCounts = new IntArrayList();
     private long faultMicros = Long.MAX_VALUE;
     private long thresholdMicros;
     private long faultEndMicros = Long.MAX_VALUE;
-private long outageMicros;
-private long faultMaxMicros;
-private long returnMaxMicros;
+    private long outageMicros;
+    private long faultMaxMicros;
+    private long returnMaxMicros;
 
     /** Sets the time at which the fault will be injected. */
     public synchronized void scheduleFault(long timeMicros) {
-        faultMicros = timeMicros; }
+        faultMicros = timeMicros;
+    }
 
-public synchronized void scheduleFaultEnd(long timeMicros) { faultEndMicros = timeMicros; }
+    public synchronized void scheduleFaultEnd(long timeMicros) {
+        faultEndMicros = timeMicros;
+    }
 
     @Override
     public synchronized void onAck(LoadChannel channel, long sequence, long intendedMicros, long nowMicros) {
-        if (Math.abs(faultMicros - intendedMicros) <= PROBE_MICROS) { outageMicros = Math.max(outageMicros, nowMicros - intendedMicros); }
+        if (Math.abs(faultMicros - intendedMicros) <= PROBE_MICROS) {
+            outageMicros = Math.max(outageMicros, nowMicros - intendedMicros);
+        }
     }
 
     @Override
     public synchronized void onOutput(long intendedMicros, long nowMicros) {
         long latencyMicros = nowMicros - intendedMicros;
-if (intendedMicros >= faultEndMicros) {
- returnMaxMicros = Math.max(returnMaxMicros, latencyMicros);
-} else if (nowMicros >= faultMicros) {
- faultMaxMicros = Math.max(faultMaxMicros, latencyMicros);
- if (intendedMicros - faultMicros >= ADAPTATION_MICROS) { adapted.recordValue(latencyMicros); }
-}
-if (nowMicros < faultMicros) {
+        if (intendedMicros >= faultEndMicros) {
+            returnMaxMicros = Math.max(returnMaxMicros, latencyMicros);
+        } else if (nowMicros >= faultMicros) {
+            faultMaxMicros = Math.max(faultMaxMicros, latencyMicros);
+            if (intendedMicros - faultMicros >= ADAPTATION_MICROS) {
+                adapted.recordValue(latencyMicros);
+            }
+        }
+        if (nowMicros < faultMicros) {
             if (nowMicros >= faultMicros - BASELINE_MICROS) {
                 baseline.recordValue(latencyMicros);
             }
@@ -89,10 +96,10 @@ if (nowMicros < faultMicros) {
                 .addFigure("catchUpMs", computeCatchUpMs())
                 .addFigure("caughtUp", !Double.isNaN(computeCatchUpMs()))
                 .addFigure("normalLatencyMs", RunClock.toMillis(thresholdMicros))
-.addFigure("baselineP99Ms", Latencies.copyOf(baseline).getPercentileMs(99))
-.addFigure("faultLatencyMaxMs", RunClock.toMillis(faultMaxMicros))
-.addFigure("adaptedP99Ms", Latencies.copyOf(adapted).getPercentileMs(99))
-.addFigure("returnLatencyMaxMs", RunClock.toMillis(returnMaxMicros));
+                .addFigure("baselineP99Ms", Latencies.copyOf(baseline).getPercentileMs(99))
+                .addFigure("faultLatencyMaxMs", RunClock.toMillis(faultMaxMicros))
+                .addFigure("adaptedP99Ms", Latencies.copyOf(adapted).getPercentileMs(99))
+                .addFigure("returnLatencyMaxMs", RunClock.toMillis(returnMaxMicros));
     }
 
     private static void addCount(IntArrayList counts, int bucket, int increment) {

@@ -1,43 +1,49 @@
 package io.postrider.bench.command;
 
-import io.postrider.bench.cluster.BenchCluster;
+import io.postrider.bench.analysis.FailoverObserver;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
-import java.util.concurrent.CompletionException;
-import io.postrider.bench.analysis.FailoverObserver;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.postrider.bench.mailbox.LoadContext;
-import io.postrider.bench.load.LoadPhase;
-import io.postrider.server.local.LocalCluster;
-import io.postrider.server.local.LocalClusterOptions;
-import io.postrider.server.local.LocalNode;
-import io.postrider.bench.faults.MachineFaults;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.postrider.bench.cluster.OwnedCluster;
 import io.postrider.bench.campaign.PhaseRecord;
-import io.postrider.protocol.client.PostriderException;
+import io.postrider.bench.cluster.BenchCluster;
+import io.postrider.bench.cluster.OwnedCluster;
+import io.postrider.bench.faults.MachineFaults;
+import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+import io.postrider.bench.mailbox.LoadContext;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Target;
+import io.postrider.server.local.LocalCluster;
+import io.postrider.server.local.LocalClusterOptions;
+import io.postrider.server.local.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "failover", description = "The campaign at half its rate while machines fail and return, one at a time.")
+@Command(
+        name = "failover",
+        description = "The campaign at half its rate while machines fail and return, one at a time.")
 final class FailoverScenario extends Scenario {
     private static final long BASELINE_MICROS = 4 * RunClock.SECOND;
     private static final long SETTLED_MICROS = 4 * RunClock.SECOND;
     private static final long MOVE_TIMEOUT_MICROS = 180 * RunClock.SECOND;
     private static final int DEFAULT_WARM_UP_SECONDS = 20;
 
-    @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Any of ${COMPLETION-CANDIDATES} (default: kill,freeze).")
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Any of ${COMPLETION-CANDIDATES} (default: kill,freeze).")
     List<MachineFaults.Kind> kinds = List.of(MachineFaults.Kind.KILL, MachineFaults.Kind.FREEZE);
 
     private @Nullable MachineFaults faults;
@@ -66,8 +72,13 @@ final class FailoverScenario extends Scenario {
     @Override
     void runScenario(BenchCluster cluster, Report report) {
         int machineCount = cluster.findOwnedCluster().orElseThrow().getMachineCount();
-        LoadPhase phase = LoadPhase.withWarmUp(getRate(computeCampaignRate() / 2), Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS), LoadPhase.OPEN_ENDED, CampaignPlan.OUTPUT_INTERVAL);
-        CampaignPlan plan = CampaignPlan.withMoves(createCampaignLayout(cluster, getMailboxCount()), seed, getMovesPerMinute());
+        LoadPhase phase = LoadPhase.withWarmUp(
+                getRate(computeCampaignRate() / 2),
+                Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS),
+                LoadPhase.OPEN_ENDED,
+                CampaignPlan.OUTPUT_INTERVAL);
+        CampaignPlan plan =
+                CampaignPlan.withMoves(createCampaignLayout(cluster, getMailboxCount()), seed, getMovesPerMinute());
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
         int machineIndex = new SplittableRandom(seed).nextInt(machineCount);
         try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
@@ -78,10 +89,18 @@ final class FailoverScenario extends Scenario {
         }
     }
 
-    private void measureFault(BenchCluster cluster, Campaign campaign, LoadPhase phase, MachineFaults.Kind kind, int machineIndex, Report report) {
+    private void measureFault(
+            BenchCluster cluster,
+            Campaign campaign,
+            LoadPhase phase,
+            MachineFaults.Kind kind,
+            int machineIndex,
+            Report report) {
         OwnedCluster owned = cluster.findOwnedCluster().orElseThrow();
         String mailbox = cluster.getPrefix() + "move-probe";
-        cluster.getClient().createMailbox(mailbox, getTarget((machineIndex + 1) % owned.getMachineCount())).join();
+        cluster.getClient()
+                .createMailbox(mailbox, getTarget((machineIndex + 1) % owned.getMachineCount()))
+                .join();
         report.addFigure("fault", kind.toString());
         FailoverObserver observer = new FailoverObserver();
         PhaseRecord record = campaign.runPhase(phase, observer, running -> {
@@ -113,10 +132,13 @@ final class FailoverScenario extends Scenario {
     private static void moveMailbox(BenchCluster cluster, String mailbox, int machineIndex, long deadlineMicros) {
         while (true) {
             try {
-                cluster.getClient().moveMailbox(Selector.of(mailbox), getTarget(machineIndex)).join();
+                cluster.getClient()
+                        .moveMailbox(Selector.of(mailbox), getTarget(machineIndex))
+                        .join();
                 return;
             } catch (CompletionException exception) {
-                if (RunClock.getMicros() > deadlineMicros || !(exception.getCause() instanceof PostriderException refusal && refusal.isRetryable())) {
+                if (RunClock.getMicros() > deadlineMicros
+                        || !(exception.getCause() instanceof PostriderException refusal && refusal.isRetryable())) {
                     throw exception;
                 }
                 RunClock.sleepFor(100 * RunClock.MILLISECOND);

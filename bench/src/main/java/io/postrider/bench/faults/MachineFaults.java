@@ -1,18 +1,19 @@
 package io.postrider.bench.faults;
 
-import java.util.Collections;
+import io.postrider.bench.cluster.OwnedCluster;
+import io.postrider.bench.load.RunClock;
 import io.postrider.server.local.Directories;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
-import java.util.Locale;
-import io.postrider.bench.cluster.OwnedCluster;
-import java.nio.file.Path;
-import io.postrider.bench.load.RunClock;
-import java.util.stream.Stream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
 /** The faults whose cost in latency {@code bench failover} measures. Each lasts for a given time and loses no data. */
 public final class MachineFaults implements AutoCloseable {
     private static final long NETWORK_DELAY_MICROS = 100 * RunClock.MILLISECOND;
@@ -55,12 +56,13 @@ public final class MachineFaults implements AutoCloseable {
     public void configureLinks(List<Kind> kinds, LocalClusterOptions settings) {
         if (!Collections.disjoint(kinds, List.of(Kind.ISOLATION, Kind.LOST_LINK, Kind.SLOW_NETWORK))) {
             settings.setLinkRouter((source, destination) -> proxy.openRoute(
-                    new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()), destination.port()));
+                    new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()),
+                    destination.port()));
         }
     }
 
     /** Starts the fault, ends it at {@code endMicros}, and then returns. */
-public void injectFault(OwnedCluster cluster, Kind kind, int machineIndex, long endMicros) {
+    public void injectFault(OwnedCluster cluster, Kind kind, int machineIndex, long endMicros) {
         LocalCluster processes = cluster.getProcesses();
         int nextIndex = (machineIndex + 1) % cluster.getMachineCount();
         switch (kind) {
@@ -71,15 +73,18 @@ public void injectFault(OwnedCluster cluster, Kind kind, int machineIndex, long 
             case STARVATION -> pauseRepeatedly(processes, machineIndex, 150, 50, endMicros);
             case SLOW_DISK -> listMarkerFiles(processes, machineIndex).forEach(MachineFaults::createFile);
             case ISOLATION -> proxy.setBlocked(direction -> direction.crossesBoundaryOf(machineIndex));
-            case LOST_LINK -> proxy.setBlocked(direction -> direction.crossesBoundaryOf(machineIndex) && direction.crossesBoundaryOf(nextIndex));
-            case SLOW_NETWORK -> proxy.setDelayMicros(direction -> direction.crossesBoundaryOf(machineIndex) ? NETWORK_DELAY_MICROS : 0);
+            case LOST_LINK ->
+                proxy.setBlocked(direction ->
+                        direction.crossesBoundaryOf(machineIndex) && direction.crossesBoundaryOf(nextIndex));
+            case SLOW_NETWORK ->
+                proxy.setDelayMicros(direction -> direction.crossesBoundaryOf(machineIndex) ? NETWORK_DELAY_MICROS : 0);
         }
         RunClock.sleepUntil(endMicros);
         proxy.setBlocked(_ -> false);
-            proxy.setDelayMicros(_ -> 0);
-            listMarkerFiles(processes, machineIndex).filter(Files::exists).forEach(Directories::deleteTree);
-            processes.resumeMachine(machineIndex);
-            processes.restartMachine(machineIndex);
+        proxy.setDelayMicros(_ -> 0);
+        listMarkerFiles(processes, machineIndex).filter(Files::exists).forEach(Directories::deleteTree);
+        processes.resumeMachine(machineIndex);
+        processes.restartMachine(machineIndex);
     }
 
     @Override
@@ -88,7 +93,8 @@ public void injectFault(OwnedCluster cluster, Kind kind, int machineIndex, long 
         Directories.deleteTree(markerDirectory);
     }
 
-    private static void pauseRepeatedly(LocalCluster processes, int machineIndex, long pauseMs, long runMs, long endMicros) {
+    private static void pauseRepeatedly(
+            LocalCluster processes, int machineIndex, long pauseMs, long runMs, long endMicros) {
         while (RunClock.getMicros() + pauseMs * RunClock.MILLISECOND < endMicros) {
             processes.pauseMachine(machineIndex);
             RunClock.sleepFor(pauseMs * RunClock.MILLISECOND);

@@ -1,7 +1,6 @@
 package io.postrider.bench.faults;
 
 import io.postrider.bench.load.RunClock;
-import java.util.function.ToLongFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +11,7 @@ import java.net.Socket;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +25,15 @@ public final class PartitionProxy implements AutoCloseable {
 
     private final Map<Route, ServerSocket> listeners = new HashMap<>();
     private Predicate<Direction> blocked = _ -> false;
-private volatile ToLongFunction<Direction> delayMicros = _ -> 0;
+    private volatile ToLongFunction<Direction> delayMicros = _ -> 0;
 
     /** The traffic from one machine to another, on connections opened by either. */
     public record Direction(int sourceMachine, int destinationMachine) {
-/** Returns whether exactly one end is {@code machineIndex}. */
-boolean crossesBoundaryOf(int machineIndex) { return (sourceMachine == machineIndex) != (destinationMachine == machineIndex); }
-}
+        /** Returns whether exactly one end is {@code machineIndex}. */
+        boolean crossesBoundaryOf(int machineIndex) {
+            return (sourceMachine == machineIndex) != (destinationMachine == machineIndex);
+        }
+    }
 
     private record Route(Direction direction, int destinationPort) {}
 
@@ -45,10 +47,13 @@ boolean crossesBoundaryOf(int machineIndex) { return (sourceMachine == machineIn
     /** Replaces the set of blocked directions. */
     public synchronized void setBlocked(Predicate<Direction> directions) {
         blocked = directions;
-        notifyAll(); }
+        notifyAll();
+    }
 
-/** Delays each read of up to 64 KiB, which also limits the bandwidth. */
-public void setDelayMicros(ToLongFunction<Direction> delays) { delayMicros = delays; }
+    /** Delays each read of up to 64 KiB, which also limits the bandwidth. */
+    public void setDelayMicros(ToLongFunction<Direction> delays) {
+        delayMicros = delays;
+    }
 
     @Override
     public synchronized void close() {
@@ -106,7 +111,7 @@ public void setDelayMicros(ToLongFunction<Direction> delays) { delayMicros = del
             while (true) {
                 int length = input.read(buffer);
                 RunClock.sleepFor(delayMicros.applyAsLong(direction));
-waitUntilUnblocked(direction);
+                waitUntilUnblocked(direction);
                 if (length < 0) {
                     return;
                 }

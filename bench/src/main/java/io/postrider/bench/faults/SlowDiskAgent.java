@@ -1,10 +1,7 @@
 package io.postrider.bench.faults;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.postrider.bench.load.RunClock;
+import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -12,10 +9,13 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /** A Java agent that delays a node's file syncs while a file named after its process id exists. */
 public final class SlowDiskAgent implements ClassFileTransformer {
@@ -52,16 +52,19 @@ public final class SlowDiskAgent implements ClassFileTransformer {
     }
 
     @Override
-    public byte @Nullable [] transform(ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
+    public byte @Nullable [] transform(
+            ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
         if (!SYNCING_CLASS.equals(name)) {
             return null;
         }
         ClassFile classFile = ClassFile.of();
-        return classFile.transformClass(classFile.parse(bytes), ClassTransform.transformingMethodBodies((code, element) -> {
-            if (element instanceof InvokeInstruction call && call.name().equalsString("force")) {
-                code.invokestatic(ClassDesc.of(SlowDiskAgent.class.getName()), "delaySync", ConstantDescs.MTD_void);
-            }
-            code.with(element);
-        }));
+        return classFile.transformClass(
+                classFile.parse(bytes), ClassTransform.transformingMethodBodies((code, element) -> {
+                    if (element instanceof InvokeInstruction call && call.name().equalsString("force")) {
+                        code.invokestatic(
+                                ClassDesc.of(SlowDiskAgent.class.getName()), "delaySync", ConstantDescs.MTD_void);
+                    }
+                    code.with(element);
+                }));
     }
 }

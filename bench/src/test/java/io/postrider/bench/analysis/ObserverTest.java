@@ -57,18 +57,20 @@ class ObserverTest {
         };
     }
 
-@Test
-void separatesLatenciesBeforeDuringAndAfterFault() {
- FailoverObserver observer = new FailoverObserver();
- observer.scheduleFault(1000 * MS);
- observer.scheduleFaultEnd(9000 * MS);
- observer.onOutput(500 * MS, 502 * MS);
- observer.onOutput(990 * MS, 1490 * MS);
- observer.onOutput(5900 * MS, 5980 * MS);
- observer.onOutput(6100 * MS, 6107 * MS);
- observer.onOutput(9500 * MS, 9620 * MS);
- Report report = new Report();
- observer.addFigures(report);
- assertThat(report.toString()).contains("\"baselineP99Ms\":2,\"faultLatencyMaxMs\":500,\"adaptedP99Ms\":7,\"returnLatencyMaxMs\":120");
-}
+    @Test
+    void separatesLatenciesBeforeDuringAndAfterFault() {
+        FailoverObserver observer = new FailoverObserver();
+        observer.scheduleFault(1000 * MS);
+        observer.scheduleFaultEnd(9000 * MS);
+        observer.onOutput(500 * MS, 502 * MS);
+        observer.onOutput(990 * MS, 1490 * MS);
+        observer.onOutput(5900 * MS, 5980 * MS);
+        observer.onOutput(6100 * MS, 6107 * MS);
+        observer.onOutput(9500 * MS, 9620 * MS);
+        Report report = new Report();
+        observer.addFigures(report);
+        assertThat(report.toString())
+                .contains(
+                        "\"baselineP99Ms\":2,\"faultLatencyMaxMs\":500,\"adaptedP99Ms\":7,\"returnLatencyMaxMs\":120");
+    }
 }
