@@ -4,6 +4,6 @@ from .client import Client, connect
 from .errors import PostriderError
 from .sender import Sender
 from .subscription import Message, Subscription
-from .values import JsMap, JsSet
+from .values import JsDate, JsMap, JsSet
 
-__all__ = ["Client", "JsMap", "JsSet", "Message", "PostriderError", "Sender", "Subscription", "connect"]
+__all__ = ["Client", "JsDate", "JsMap", "JsSet", "Message", "PostriderError", "Sender", "Subscription", "connect"]

@@ -8,6 +8,8 @@ from typing import Any
 from .errors import PostriderError
 
 BATCH_BYTES = 1 << 20
+_MIN_BATCH_BYTES = 32 << 10
+_BATCH_SECONDS = 0.5
 _ITEM_OVERHEAD_BYTES = 256
 
 
@@ -37,7 +39,7 @@ class Channel:
             self._apply_error(len(sent_bodies), result)
             return
         self.handle = self.handle or result["channel"]
-        self.last_sequence = result["lastSequence"]
+        self.last_sequence = self.last_sequence + len(sent_bodies) if sent_bodies else result["lastSequence"]
         del self.bodies[: len(sent_bodies)]
         self.buffered_bytes -= sum(map(len, sent_bodies))
         self.acknowledged_count += len(sent_bodies)
@@ -69,10 +71,10 @@ class SendQueue:
         self.ready = ready
         self.channels: deque[Channel] = deque()
 
-    def take_runs(self) -> Runs:
-        """Removes the channels of one request. It exceeds BATCH_BYTES by one message at most."""
+    def take_runs(self, bytes_per_second: float) -> Runs:
+        """Removes the channels of one request. It exceeds its target size by one message at most."""
         runs: Runs = {}
-        remaining_bytes = BATCH_BYTES
+        remaining_bytes = min(BATCH_BYTES, max(_MIN_BATCH_BYTES, int(bytes_per_second * _BATCH_SECONDS)))
         while self.channels and remaining_bytes > 0:
             channel = self.channels.popleft()
             if channel.buffered_bytes <= remaining_bytes:

@@ -1,33 +1,35 @@
 """The entry point of the package."""
 
-import ipaddress
 import json
 import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 from .connection import ConnectionPool
+from .nodes import format_url, is_loopback
 from .sender import Sender
 from .subscription import Subscription
 from .values import decode_value
-
-_DEFAULT_PORT = 7400
 
 
 class Client:
     """A thread-safe client of one cluster. Calls are retried for `timeout_seconds` without progress."""
 
     def __init__(
-        self, urls: Sequence[str], token: str, certificate: str | None = None, timeout_seconds: float = 60
+        self,
+        urls: Sequence[str],
+        token: str,
+        certificate: str | None = None,
+        timeout_seconds: float = 60,
+        discover_nodes: bool = False,
     ) -> None:
         if not urls:
             raise ValueError("urls is empty")
         for url in urls:
-            if not url.startswith("https://") and not (url.startswith("http://") and _is_loopback(url)):
+            if not url.startswith("https://") and not (url.startswith("http://") and is_loopback(url)):
                 raise ValueError(f"URL {url!r} must start with https://, or with http:// for a loopback host")
-        self._pool = ConnectionPool(urls, token, certificate, timeout_seconds)
+        self._pool = ConnectionPool(urls, token, certificate, timeout_seconds, discover_nodes)
 
     def open_sender(self, name: str, site: str = "") -> Sender:
         """Fences the earlier instance of `name` and continues its numbering. `site` labels the traffic."""
@@ -48,7 +50,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the idle connections. Close senders first."""
-        self._pool.switch_node()
+        self._pool.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -62,22 +64,13 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout_seconds:
     path = cluster_file or os.environ.get("POSTRIDER_CLUSTER")
     if not path:
         raise ValueError("cluster_file or POSTRIDER_CLUSTER is required")
-    cluster = json.loads(Path(path).read_bytes())
-    if cluster.get("formatVersion") != 1:
-        raise ValueError(f"{path} has formatVersion {cluster.get('formatVersion')}; this release reads version 1")
-    urls = [_format_url(seed) for seed in cluster["seeds"]]
-    return Client(urls, cluster["token"], cluster["certificate"], timeout_seconds)
-
-
-def _format_url(seed: str) -> str:
-    address = f"//[{seed}]" if seed.count(":") > 1 and not seed.startswith("[") else f"//{seed}"
-    scheme = "http" if _is_loopback(address) else "https"
-    return f"{scheme}:{address}" if urlsplit(address).port else f"{scheme}:{address}:{_DEFAULT_PORT}"
-
-
-def _is_loopback(url: str) -> bool:
-    host = urlsplit(url).hostname or ""
     try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+        cluster = json.loads(Path(path).read_bytes())
+        if cluster["formatVersion"] != 1:
+            raise ValueError(f"formatVersion is {json.dumps(cluster['formatVersion'])}; expected the number 1")
+        urls = [format_url(seed) for seed in cluster["seeds"]]
+        return Client(urls, cluster["token"], cluster["certificate"], timeout_seconds, discover_nodes=True)
+    except KeyError as error:
+        raise ValueError(f"{path} is invalid: the field {error} is missing") from error
+    except (ValueError, TypeError) as error:
+        raise ValueError(f"{path} is invalid: {error}") from error

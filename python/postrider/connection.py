@@ -6,17 +6,25 @@ import random
 import ssl
 import threading
 import time
+import weakref
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 from .errors import PostriderError, parse_error
+from .nodes import NodeRotation
 
 ATTEMPT_TIMEOUT_MS = 2000
 # How long a node may stay silent after a request's own timeout before the next node is tried.
 _SILENCE_SECONDS = 3.0
 # Applies once a node has answered in half this time. After a false alarm, the retry gets the longer time again.
 _FAST_NODE_SILENCE_SECONDS = 0.5
+_CHUNK_BYTES = 256 << 10
+_INITIAL_UPLOAD_RATE = 4e6
+# The duration of a smaller request says little about the link.
+_MIN_SAMPLE_BYTES = 16 << 10
+_DISCOVERY_INTERVAL_SECONDS = 15
 
 
 def compute_retry_delay(failure_count: int) -> float:
@@ -27,15 +35,25 @@ def compute_retry_delay(failure_count: int) -> float:
 class ConnectionPool:
     """Keep-alive connections to one node at a time. Thread-safe."""
 
-    def __init__(self, urls: Sequence[str], token: str, certificate: str | None, timeout_seconds: float) -> None:
+    def __init__(
+        self, urls: Sequence[str], token: str, certificate: str | None, timeout_seconds: float, discover_nodes: bool
+    ) -> None:
         self.timeout_seconds = timeout_seconds
-        self._urls = random.sample(urls, len(urls))
+        self._nodes = NodeRotation(urls)
+        self._discovers_nodes = discover_nodes
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._tls_context = ssl.create_default_context(cadata=certificate)
         self._lock = threading.Lock()
         self._url_index = 0
         self._fast_url_index = -1
+        self._upload_rate = 0.0
+        self._untrusted_urls: set[str] = set()
         self._idle_connections: list[http.client.HTTPConnection] = []
+        self._response_time = 0.0
+        self._closed = threading.Event()
+        if discover_nodes:
+            arguments = (weakref.ref(self), self._closed)
+            threading.Thread(target=_run_discovery, args=arguments, name="postrider-discovery", daemon=True).start()
 
     def call_once(
         self,
@@ -47,27 +65,36 @@ class ConnectionPool:
     ) -> Any:
         """Returns the parsed response, or raises PostriderError. `on_sent` runs once the request is written."""
         query = {"timeoutMs": ATTEMPT_TIMEOUT_MS, **query}
-        url_index, connection = self._acquire_connection()
+        content = (body or "").encode()
+        url_index, url, connection = self._acquire_connection()
         silence_seconds = _FAST_NODE_SILENCE_SECONDS if url_index == self._fast_url_index else _SILENCE_SECONDS
+        # Socket buffers and routers may still hold the whole request when the last write returns.
+        upload_seconds = 2 * len(content) / (self._upload_rate or _INITIAL_UPLOAD_RATE)
         start_time = time.monotonic()
         try:
             if connection.sock is None:
                 connection.connect()
             assert connection.sock is not None
-            connection.sock.settimeout(query["timeoutMs"] / 1000 + silence_seconds)
-            connection.request(method, f"{path}?{urlencode(query)}", body, self._headers)
+            connection.sock.settimeout(query["timeoutMs"] / 1000 + silence_seconds + upload_seconds)
+            # The timeout applies to each write as a whole, so only small writes make it a timeout on progress.
+            chunks = (content[index : index + _CHUNK_BYTES] for index in range(0, len(content), _CHUNK_BYTES))
+            headers = self._headers | {"Content-Length": str(len(content))}
+            connection.request(method, f"{path}?{urlencode(query)}", chunks, headers)
             on_sent()
             response = connection.getresponse()
             result = json.loads(response.read())
-        except (OSError, http.client.HTTPException, json.JSONDecodeError) as cause:
+            error = None if response.status == 200 else parse_error(result["error"])
+        except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as cause:
+            if isinstance(cause, TimeoutError):
+                self._record_upload(len(content), start_time)
             self._release_connection(url_index, connection, failed=True)
-            message = f"{connection.host}:{connection.port}: {cause!r}"
-            if isinstance(cause, ssl.SSLCertVerificationError):
-                raise PostriderError("UNAUTHORIZED", message) from cause
-            raise PostriderError("UNAVAILABLE", message, retryable=True, outcome="unknown") from cause
+            raise self._convert_exception(url, cause) from cause
+        self._record_upload(len(content), start_time)
+        self._response_time = time.monotonic()
+        if error is None:
+            self._nodes.record_response(response.getheader("Postrider-Nodes", "") if self._discovers_nodes else "")
         if time.monotonic() - start_time < _FAST_NODE_SILENCE_SECONDS / 2:
             self._fast_url_index = url_index
-        error = None if response.status == 200 else parse_error(result)
         self._release_connection(url_index, connection, failed=error is not None and error.retryable)
         if error:
             raise error
@@ -90,24 +117,56 @@ class ConnectionPool:
             failure_count += 1
 
     def get_node_url(self) -> str:
-        return self._urls[self._url_index % len(self._urls)]
+        return self._nodes.url
+
+    def get_upload_rate(self) -> float:
+        """Returns the bytes per second of the last large request, or 0."""
+        return self._upload_rate
+
+    def discover_nodes(self) -> None:
+        """Every response lists nodes, so only an idle client needs a request for that."""
+        if time.monotonic() - self._response_time > _DISCOVERY_INTERVAL_SECONDS / 2:
+            with suppress(PostriderError):
+                self.call_once("GET", "/v1/nodes", {})
+
+    def close(self) -> None:
+        self._closed.set()
+        self.switch_node()
 
     def switch_node(self) -> None:
         """Closes the idle connections, and sends later calls to the next node."""
         with self._lock:
             self._url_index += 1
+            self._nodes.select_next()
             while self._idle_connections:
                 self._idle_connections.pop().close()
 
-    def _acquire_connection(self) -> tuple[int, http.client.HTTPConnection]:
+    def _record_upload(self, byte_count: int, start_time: float) -> None:
+        if byte_count >= _MIN_SAMPLE_BYTES:
+            elapsed_seconds = min(time.monotonic() - start_time, self.timeout_seconds / 4)
+            self._upload_rate = byte_count / max(elapsed_seconds, 0.001)
+
+    def _convert_exception(self, url: str, cause: Exception) -> PostriderError:
+        message = f"{url}: {cause!r}"
+        if not isinstance(cause, ssl.SSLCertVerificationError):
+            return PostriderError("UNAVAILABLE", message, retryable=True, outcome="unknown")
+        # The cluster file is at fault only if no node has ever been trusted.
+        self._untrusted_urls.add(url)
+        is_final = not self._response_time and self._untrusted_urls.issuperset(self._nodes.seed_urls)
+        return PostriderError("UNAUTHORIZED", message, retryable=not is_final)
+
+    def _acquire_connection(self) -> tuple[int, str, http.client.HTTPConnection]:
         with self._lock:
+            url = urlsplit(self._nodes.url)
             if self._idle_connections:
-                return self._url_index, self._idle_connections.pop()
-            url = urlsplit(self.get_node_url())
-            if url.scheme == "http":
-                return self._url_index, http.client.HTTPConnection(url.netloc, timeout=_SILENCE_SECONDS)
-            connection = http.client.HTTPSConnection(url.netloc, timeout=_SILENCE_SECONDS, context=self._tls_context)
-            return self._url_index, connection
+                connection = self._idle_connections.pop()
+            elif url.scheme == "http":
+                connection = http.client.HTTPConnection(url.netloc, timeout=_SILENCE_SECONDS)
+            else:
+                connection = http.client.HTTPSConnection(
+                    url.netloc, timeout=_SILENCE_SECONDS, context=self._tls_context
+                )
+            return self._url_index, self._nodes.url, connection
 
     def _release_connection(self, url_index: int, connection: http.client.HTTPConnection, failed: bool) -> None:
         with self._lock:
@@ -118,3 +177,9 @@ class ConnectionPool:
         connection.close()
         if is_current:
             self.switch_node()
+
+
+def _run_discovery(reference: "weakref.ref[ConnectionPool]", closed: threading.Event) -> None:
+    while not closed.wait(_DISCOVERY_INTERVAL_SECONDS) and (pool := reference()):
+        pool.discover_nodes()
+        del pool  # A client that was never closed must remain collectable.

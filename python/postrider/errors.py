@@ -17,7 +17,6 @@ class PostriderError(Exception):
         return f"{self.code}: {self.message}"
 
 
-def parse_error(result: dict[str, Any]) -> PostriderError | None:
-    """Returns the error in a response, or in one item of a bulk response."""
-    error = result.get("error")
-    return PostriderError(error["code"], error["message"], error["retryable"], error["outcome"]) if error else None
+def parse_error(error: dict[str, Any]) -> PostriderError:
+    """Converts the member `error` of a response, or of one item of a bulk response."""
+    return PostriderError(error["code"], error["message"], error["retryable"], error["outcome"])

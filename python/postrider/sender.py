@@ -1,15 +1,15 @@
 """A named sender that batches, retries and keeps each message until it is acknowledged."""
 
-import atexit
 import json
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from .channel import BATCH_BYTES, Channel, Runs, SendQueue
 from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
+from .shutdown import register_close, unregister_close
 from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
@@ -34,7 +34,7 @@ class Sender:
         self._is_closed = False
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
-        atexit.register(self.close)
+        register_close(self.close)
 
     def send(self, mailbox: str, body: Any) -> None:
         """Buffers a copy of `body`. Blocks only while the buffer of `mailbox` is full."""
@@ -56,18 +56,25 @@ class Sender:
                 except PostriderError as error:
                     errors.append(error)
         if errors:
-            raise errors[0]
+            raise _combine_errors(errors)
 
     def get_last_sequence(self, mailbox: str) -> int:
         """Returns the last sequence that `mailbox` has confirmed for this sender name, over all its instances."""
+        return self.get_last_sequences([mailbox])[mailbox]
+
+    def get_last_sequences(self, mailboxes: Iterable[str]) -> dict[str, int]:
+        """Like `get_last_sequence`, with thousands of mailboxes per request."""
+        if isinstance(mailboxes, str):
+            raise TypeError(f"mailboxes is the str {mailboxes!r}; expected an iterable of names")
         with self._lock:
-            channel = self._get_channel(mailbox)
-            self._wait_until(channel, lambda: channel.handle is not None, time.monotonic())
-            return channel.last_sequence
+            channels = [self._get_channel(mailbox) for mailbox in mailboxes]
+            for channel in channels:
+                self._wait_until(channel, lambda: channel.handle is not None, time.monotonic())
+            return {channel.mailbox: channel.last_sequence for channel in channels}
 
     def close(self) -> None:
         """Flushes and stops the threads. It also runs when the interpreter exits."""
-        atexit.unregister(self.close)
+        unregister_close(self.close)
         try:
             self.flush()
         finally:
@@ -108,9 +115,17 @@ class Sender:
                 raise TypeError(f"mailbox is {mailbox!r}; expected a str")
             channel = self._channels[mailbox] = Channel(mailbox)
             self._schedule_channel(channel)
-        elif channel.error and channel.has_failed():
-            raise channel.error
+        elif channel.error:
+            self._report_failure(channel)
         return channel
+
+    def _report_failure(self, channel: Channel) -> None:
+        """Raises the error of a failed channel. Only after that does a send to its mailbox open a new one."""
+        if channel.error and channel.has_failed():
+            if self._channels.get(channel.mailbox) is channel:
+                del self._channels[channel.mailbox]
+            suffix = f"; {len(channel.bodies)} buffered messages were discarded" if channel.bodies else ""
+            raise PostriderError(channel.error.code, channel.error.message + suffix, False, channel.error.outcome)
 
     def _schedule_channel(self, channel: Channel) -> None:
         channel.is_scheduled = True
@@ -120,8 +135,7 @@ class Sender:
 
     def _wait_until(self, channel: Channel, predicate: Callable[[], bool], start_time: float) -> None:
         while not predicate():
-            if channel.error and channel.has_failed():
-                raise channel.error
+            self._report_failure(channel)
             timeout_seconds = self._pool.timeout_seconds
             remaining_seconds = max(start_time, channel.progress_time) + timeout_seconds - time.monotonic()
             if remaining_seconds <= 0:
@@ -137,7 +151,7 @@ class Sender:
                 queue.ready.wait_for(lambda: queue.channels or self._is_closed)
                 if self._is_closed:
                     return
-                runs = queue.take_runs()
+                runs = queue.take_runs(self._pool.get_upload_rate())
             unopened: Runs = {channel: [] for channel in runs if channel.handle is None}
             self._post_items("/v1/channels", unopened, self._format_open_item)
             opened = {channel: bodies for channel, bodies in runs.items() if channel.handle and bodies}
@@ -160,7 +174,7 @@ class Sender:
         body = f"[{','.join(format_item(channel, bodies) for channel, bodies in runs.items())}]"
         try:
             response = self._pool.call_once("POST", path, {}, body, self._notify_waiters)
-            results = [parse_error(result) or result for result in response]
+            results = [parse_error(result["error"]) if "error" in result else result for result in response]
             if any(isinstance(result, PostriderError) and result.code == "TIMEOUT" for result in results):
                 self._pool.switch_node()  # This node may be partitioned from the mailbox.
         except PostriderError as error:
@@ -176,6 +190,14 @@ class Sender:
     def _notify_waiters(self) -> None:
         with self._lock:
             self._progress.notify_all()
+
+
+def _combine_errors(errors: list[PostriderError]) -> PostriderError:
+    """A timeout must not hide the error of a channel that has discarded messages, which is reported only once."""
+    first, *others = sorted(errors, key=lambda error: error.retryable)
+    suffix = f"; sends to {len(others)} more mailboxes failed" if others else ""
+    outcome = "unknown" if any(error.outcome == "unknown" for error in errors) else "notApplied"
+    return PostriderError(first.code, first.message + suffix, first.retryable, outcome)
 
 
 def _format_send_item(channel: Channel, bodies: list[str]) -> str:

@@ -4,8 +4,10 @@ import base64
 import json
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, is_dataclass
 from datetime import datetime, timezone
+from decimal import Decimal
+from enum import Enum
 from typing import Any, cast
 
 
@@ -23,16 +25,47 @@ class JsSet:
     elements: list[Any]
 
 
+@dataclass
+class JsDate:
+    """A JavaScript Date outside the years 1 to 9999, which `datetime` cannot hold."""
+
+    iso_text: str
+
+
+def _decode_date(text: str) -> datetime | JsDate:
+    try:
+        return datetime.fromisoformat(text.replace("Z", "+00:00"))
+    except ValueError:
+        return JsDate(text)
+
+
 _DECODERS: dict[str, Callable[[Any], Any]] = {
     "$number": float,
-    "$bigint": int,
+    # Conversions between int and str are limited to 4,300 digits.
+    "$bigint": lambda text: int(Decimal(text)),
     "$bytes": base64.b64decode,
-    "$date": lambda text: datetime.fromisoformat(text.replace("Z", "+00:00")),
+    "$date": _decode_date,
     "$set": lambda elements: JsSet(decode_value(elements)),
     "$map": lambda pairs: JsMap([(decode_value(key), decode_value(value)) for key, value in pairs]),
     "$object": lambda members: {key: decode_value(value) for key, value in members.items()},
 }
-_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False)
+
+
+def _convert_to_builtin(value: Any) -> Any:
+    """Converts the outermost level of a numpy value, Decimal, enum or dataclass."""
+    if isinstance(value, Enum):
+        return value.value
+    if isinstance(value, Decimal):
+        return int(value) if value.is_finite() and value == value.to_integral_value() else float(value)
+    if is_dataclass(value) and not isinstance(value, (type, JsDate, JsMap, JsSet)):
+        return {field.name: getattr(value, field.name) for field in fields(value)}
+    # For numpy's dates and durations, tolist drops the time zone or the unit.
+    if getattr(getattr(value, "dtype", None), "kind", None) in tuple("biufSUO"):
+        return cast(Any, value).tolist()
+    raise TypeError(f"cannot encode a value of type {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False, default=_convert_to_builtin)
 
 
 def encode_value(value: Any) -> str:
@@ -81,4 +114,10 @@ def _add_type_keys(value: Any) -> Any:
         return {"$set": _add_type_keys(value.elements)}
     if isinstance(value, JsMap):
         return {"$map": _add_type_keys(value.entries)}
-    return value
+    if isinstance(value, JsDate):
+        return {"$date": value.iso_text}
+    if isinstance(value, int) and value.bit_length() > 53:
+        return {"$bigint": str(Decimal(value))}
+    if value is None or isinstance(value, (str, int, float)):
+        return value
+    return _add_type_keys(_convert_to_builtin(value))

@@ -1,6 +1,7 @@
 """Tests against a real cluster. PythonClientTest starts it, creates the mailboxes and injects the faults."""
 
 import select
+import subprocess
 import sys
 import time
 import unittest
@@ -60,6 +61,38 @@ class ClusterTest(ClientTestCase):
         self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND", sender.close)
         with self.client.open_sender("mixed") as sender:
             self.assertEqual(sender.get_last_sequence("python/mixed"), 1)
+
+    def test_failure_is_reported_once(self) -> None:
+        with self.client.open_sender("recovering") as sender:
+            sender.send("python/mixed", "x" * (4 << 20))
+            self.assertRaisesRegex(postrider.PostriderError, "1 buffered messages were discarded", sender.flush)
+            sender.send("python/mixed", 1)
+            sender.flush()
+            expected = {"python/mixed": 1, "python/reboot": 0}
+            self.assertEqual(sender.get_last_sequences(expected), expected)
+
+    def test_flush_at_exit_decides_the_exit_status(self) -> None:
+        source = """
+import atexit, multiprocessing, postrider, sys
+def send_message():
+    postrider.connect().open_sender("exiting").send(sys.argv[1], 1)
+atexit.register(print, "earlier callback")
+if sys.argv[2] == "main":
+    send_message()
+else:
+    child = multiprocessing.get_context("fork").Process(target=send_message)
+    child.start()
+    child.join()
+    sys.exit(child.exitcode)
+"""
+        for process in ["main", "child"]:
+            for mailbox, expected_status in [("python/mixed", 0), ("python/missing", 1)]:
+                command = [sys.executable, "-B", "-c", source, mailbox, process]
+                result = subprocess.run(command, capture_output=True, text=True)
+                self.assertEqual((result.returncode, result.stdout), (expected_status, "earlier callback\n"), process)
+                self.assertEqual("MAILBOX_NOT_FOUND" in result.stderr, expected_status == 1)
+        with self.client.open_sender("exiting") as sender:
+            self.assertEqual(sender.get_last_sequence("python/mixed"), 2)
 
     def test_messages_before_an_oversized_one_are_saved(self) -> None:
         with self.assertRaisesRegex(postrider.PostriderError, "LIMIT_EXCEEDED.*maxMessageBytes"):

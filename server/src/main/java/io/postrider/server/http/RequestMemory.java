@@ -2,6 +2,7 @@ package io.postrider.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -35,8 +36,10 @@ final class RequestMemory {
         treeBudget = new Semaphore(treeBudgetBytes, true);
         StreamReadConstraints constraints =
                 StreamReadConstraints.builder().maxStringLength(maxRequestBytes).build();
-        parser = new ObjectMapper(
-                        JsonFactory.builder().streamReadConstraints(constraints).build())
+        parser = new ObjectMapper(JsonFactory.builder()
+                        .streamReadConstraints(constraints)
+                        .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                        .build())
                 .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     }
 
