@@ -24,7 +24,12 @@ final class LogReplay {
     private final List<Copy> copies = new ArrayList<>();
 
     private final byte[] watermark;
-    private boolean isWatermarkReached;
+    private byte[] lastBatchWatermark = new byte[0];
+
+    /** The complete batches from that of the watermark on. */
+    private int finalBatchCount;
+
+    private boolean hasForeignRecords;
 
     private record Copy(StoredEntry entry, long position) {}
 
@@ -35,10 +40,13 @@ final class LogReplay {
         }
     }
 
-    /** Returns whether the disk has everything that was acknowledged before this start. */
-    boolean isWatermarkReached() {
-        return isWatermarkReached;
-    }
+    /**
+     * Returns whether the disk has everything that was acknowledged before this start. A crash leaves at most one batch
+     * after the watermark. A longer log was continued elsewhere, and may be an old copy of that continuation.
+     */
+    boolean isDiskCurrent() { return finalBatchCount > 0 && !hasForeignRecords; }
+
+    byte[] getLastBatchWatermark() { return lastBatchWatermark; }
 
     Map<Integer, ShardState> getStates() {
         return states;
@@ -53,7 +61,8 @@ final class LogReplay {
         long position = segment.header().toRecord().getByteCount();
         copies.clear();
         for (LogRecord record = reader.readRecord(position); record != null; record = reader.readRecord(position)) {
-            if (record.index() < 0) {
+            hasForeignRecords |= finalBatchCount > 1;
+if (record.index() < 0) {
                 throw new MalformedDataException("record index " + record.index() + " is negative");
             } else if (record.type().isEntry()) {
                 replayEntry(record, segment, position);
@@ -62,7 +71,8 @@ final class LogReplay {
             }
             position += record.getByteCount();
             if (record.type() == RecordType.BATCH_END) {
-                isWatermarkReached |= Arrays.equals(watermark, SegmentWrite.encodeWatermark(segment, position));
+                lastBatchWatermark = SegmentWrite.encodeWatermark(segment, position);
+if (finalBatchCount > 0 || Arrays.equals(watermark, lastBatchWatermark)) { finalBatchCount++; }
                 position += LogRecord.getPadding(position, segment.header().blockBytes())
                         .length();
             }

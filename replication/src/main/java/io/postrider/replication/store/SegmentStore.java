@@ -33,7 +33,7 @@ public final class SegmentStore {
     private boolean isCheckingSpace;
     private boolean isReleasing;
 
-    /** Reads the directory, which blocks. Unless the log reaches the watermark, every shard is marked as recovering. */
+    /** Reads the directory, which blocks. Unless the log ends at the watermark, every shard is marked as recovering. */
     public SegmentStore(HostEnvironment environment, Consumer<IOException> onFatalError) throws IOException {
         this.environment = environment;
         logQueue = new DiskQueue(environment.loop(), environment.logExecutor(), onFatalError);
@@ -48,10 +48,14 @@ public final class SegmentStore {
             throw new IOException(
                     "a segment in " + environment.disk() + " is malformed: " + exception.getMessage(), exception);
         }
-        writer = new LogWriter(environment, logQueue, pool.startSegment());
+        if (replay.isDiskCurrent()) {
+// Otherwise each further crash could add a batch after the watermark.
+environment.disk().writeWatermark(replay.getLastBatchWatermark());
+}
+writer = new LogWriter(environment, logQueue, pool.startSegment());
         replay.getStates()
                 .forEach((shardId, state) -> logs.put(
-                        shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isWatermarkReached())));
+                        shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isDiskCurrent())));
         writeCheckpoint();
         deleteUnusedSnapshots();
         reserveBytes = Math.min(
