@@ -61,9 +61,10 @@ final class ReadinessCheck {
         ClusterStatus status = result.join();
         for (NodeController controller : expected) {
             LocalNode node = controller.getNode();
-            if (status.nodes().stream()
+            // The port alone could belong to the cluster of which this directory is a copy.
+if (status.nodes().stream()
                     .noneMatch(entry ->
-                            entry.info().port() == node.port() && !entry.state().equals("down"))) {
+                            entry.process().dataDirectory().equals(node.dataDirectory().toString()) && !entry.state().equals("down"))) {
                 return "a node of " + node.machine() + " has not joined or does not answer";
             }
         }

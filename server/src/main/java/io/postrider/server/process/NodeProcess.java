@@ -49,6 +49,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodePageAllocator pages;
     private final Transport transport;
     private final NodeRuntime runtime;
+private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 
     NodeProcess(NodeOptions options, NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
@@ -70,7 +71,8 @@ final class NodeProcess implements NodeMonitor {
                 options.region(),
                 options.site(),
                 options.machine());
-        boolean isRestart = Files.exists(directory.getLoopDirectory(0));
+        DuplicateNodeCheck.requireOriginalStopped(cluster, directory.getPath(), self);
+boolean isRestart = Files.exists(directory.getLoopDirectory(0));
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
         NodeConfig config = new NodeConfig(
@@ -83,7 +85,12 @@ final class NodeProcess implements NodeMonitor {
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
-        runtime.start(failureHandler::accept);
+        // A copy that cannot bind the port of its original must exit before its replicas fence that process.
+InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
+transport.listen(
+new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
+runtime.start(failureHandler::accept);
+started.complete(true);
         // On one core the engine's start would delay the replicas, which a quorum may be waiting for.
         boolean defersWarmUp = isRestart && coreCount == 1;
         LoopEnvironment lastEnvironment = environments.getLast();
@@ -91,9 +98,6 @@ final class NodeProcess implements NodeMonitor {
             scripts.startWarmUp(self);
             startMoveWarmUp(lastEnvironment, self);
         });
-        InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
-        transport.listen(
-                new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
         LOGGER.info(
                 "{} on {} is at {}, with {} loops and data in {}",
                 self.getName(),
@@ -111,7 +115,8 @@ final class NodeProcess implements NodeMonitor {
     @Override
     public byte[] formatMetrics() {
         CompletableFuture<NodeReport> report = new CompletableFuture<>();
-        runtime.collectReport(report::complete);
+        started.join();
+runtime.collectReport(report::complete);
         return new NodeMetrics(
                         report.orTimeout(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join(),
                         transport.getStatistics(),

@@ -1,0 +1,69 @@
+package io.postrider.server.process;
+
+import java.util.concurrent.CompletableFuture;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.routing.Router;
+import io.postrider.transport.TransportLoop;
+import io.postrider.transport.Transport;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.transport.JsonFiles;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.transport.ClusterFile;
+/**
+ * Refuses to start a copy of a data directory whose original still runs. Safety does not depend on it: a copy that
+ * passes, because the original is unreachable, fences the original.
+ */
+final class DuplicateNodeCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateNodeCheck.class);
+    private static final String ADDRESS_FILE = "address.json";
+    private static final int PROBE_TIMEOUT_MS = 3000;
+
+    /** The address that the node last advertised. */
+    record Address(String host, int port) {}
+
+    private DuplicateNodeCheck() {}
+
+    /** Throws if the node answers at its previous address. Call it before this process listens. */
+    static void requireOriginalStopped(ClusterFile cluster, Path directory, NodeInfo self) {
+        Path file = directory.resolve(ADDRESS_FILE);
+        Address current = new Address(self.host(), self.port());
+        try {
+            Address previous = Files.exists(file) ? JsonFiles.readFile(file, Address.class) : null;
+            if (current.equals(previous)) {
+                return;
+            }
+            if (previous != null
+                    && requestReport(cluster, previous) instanceof ClusterResponse.NodeReports(List<NodeReport> reports)
+                    && reports.getFirst().nodeId() == self.id()) {
+                ProcessInfo original = reports.getFirst().process();
+                throw new IllegalStateException("data directory " + directory + " is a copy of " + self.getName()
+                        + ", which runs at " + original.httpUrl() + " with pid " + original.pid()
+                        + "; stop that process, or use an empty directory to join as a new node");
+            }
+            JsonFiles.writeFile(file, current);
+        } catch (UncheckedIOException | IllegalArgumentException exception) {
+            LOGGER.warn("Ignoring {}: {}", ADDRESS_FILE, exception.getMessage());
+        }
+    }
+
+    private static Response requestReport(ClusterFile cluster, Address address) {
+        NodeInfo node = new NodeInfo(0, address.host(), address.port(), 1, "", "", "");
+        try (Transport transport = Transport.openClient(cluster, 1)) {
+            TransportLoop loop = transport.getLoop(0);
+            CompletableFuture<Response> response = new CompletableFuture<>();
+            loop.execute(() -> Router.createForClient(loop, loop, List.of(node))
+                    .callNode(node, ShardIds.CATALOG, new ClusterRequest.GetNodeReport(false), PROBE_TIMEOUT_MS, response::complete));
+            return response.join();
+        }
+    }
+}
