@@ -28,7 +28,7 @@ public final class Simulation {
     public Simulation(long seed, Set<Property> properties) {
         scheduler = new Scheduler(seed);
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
-        checked = CheckedCluster.create(scheduler, RandomSpecs.drawClusterSpec(scheduler, seed), properties);
+        checked = CheckedCluster.create(scheduler, RandomSpecs.drawClusterSpec(scheduler), properties);
     }
 
     public Scheduler getScheduler() {

@@ -14,15 +14,14 @@ public final class RandomSpecs {
     /** Low enough that the busier shards of a run take checkpoints. */
     private static final int CHECKPOINT_BYTES = 2048;
 
-    /** Lower seeds stay below the default threshold. They include the regression seeds, whose events must not change. */
-    public static final long FIRST_CHECKPOINT_SEED = 1_000_000;
+    
 
     private RandomSpecs() {}
 
-    public static ClusterSpec drawClusterSpec(Scheduler scheduler, long seed) {
+    public static ClusterSpec drawClusterSpec(Scheduler scheduler) {
         int machineCount = scheduler.drawElement(List.of(3, 3, 3, 3, 3, 4, 4, 4, 5, 6));
         NodeSettings settings = new NodeSettings(
-                drawShardSettings(scheduler, seed),
+                drawShardSettings(scheduler),
                 drawReplicationSettings(scheduler),
                 scheduler.drawElement(List.of(1500, 4000, 4000, 10_000)),
                 scheduler.drawElement(List.of(0, 500, 2000)));
@@ -52,14 +51,14 @@ public final class RandomSpecs {
                 scheduler.drawLogUniform(100, 30_000));
     }
 
-    private static ShardSettings drawShardSettings(Scheduler scheduler, long seed) {
+    private static ShardSettings drawShardSettings(Scheduler scheduler) {
         return new ShardSettings(
                 (int) scheduler.drawLogUniform(5, 2000),
                 (int) scheduler.drawLogUniform(1, 512),
                 scheduler.drawElement(List.of(64, 256, 1024, 1024, 16 << 10)),
                 scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)),
                 scheduler.drawElement(List.of(0, 20, 10_000)),
-                seed < FIRST_CHECKPOINT_SEED ? ShardSettings.DEFAULT.checkpointBytes() : CHECKPOINT_BYTES);
+                scheduler.drawChance(0.5) ? ShardSettings.DEFAULT.checkpointBytes() : CHECKPOINT_BYTES);
     }
 
     private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {

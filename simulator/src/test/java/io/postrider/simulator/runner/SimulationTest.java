@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.postrider.simulator.harness.Coverage;
-import io.postrider.simulator.workload.RandomSpecs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,7 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int QUICK_SEED_COUNT = 150;
+    private static final int QUICK_SEED_COUNT = 180;
 
     @Test
     void quickSeedsPassAndReachTheHardCases() {
@@ -35,7 +34,7 @@ class SimulationTest {
                         "FailSends",
                         "ExpireTimer",
                         "dead letter",
-                        "snapshot restore",
+                        "checkpoint", "snapshot restore",
                         "refusal BACKLOG_FULL",
                         "refusal NOT_ARRIVED",
                         "send failure SENDER_FENCED",
@@ -43,16 +42,6 @@ class SimulationTest {
                         "data loss by empty disk",
                         "data loss by corrupt file",
                         "data loss by destroyed machine");
-    }
-
-    @Test
-    void seedsWithCheckpointsPass() {
-        Coverage coverage = new Coverage();
-        LongStream.range(RandomSpecs.FIRST_CHECKPOINT_SEED, RandomSpecs.FIRST_CHECKPOINT_SEED + 30)
-                .parallel()
-                .mapToObj(SimulationTest::runSeed)
-                .forEachOrdered(coverage::addAll);
-        assertThat(coverage.getSortedCounts()).containsKeys("checkpoint", "snapshot restore");
     }
 
     @Test
