@@ -177,7 +177,7 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         long releasedCount =
                 unsent.stream().filter(mailbox.getOrCreateOutbox()::isReleased).count();
         awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
-            if (failure.code() == ErrorCode.UNAVAILABLE) {
+            if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL) {
                 opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
                         leadership.context.loop(), openRetryCount++, () -> complete.accept(this::openChannel)));
             } else {

@@ -44,9 +44,13 @@ final class LogReplay {
      * Returns whether the disk has everything that was acknowledged before this start. A crash leaves at most one batch
      * after the watermark. A longer log was continued elsewhere, and may be an old copy of that continuation.
      */
-    boolean isDiskCurrent() { return finalBatchCount > 0 && !hasForeignRecords; }
+    boolean isDiskCurrent() {
+        return finalBatchCount > 0 && !hasForeignRecords;
+    }
 
-    byte[] getLastBatchWatermark() { return lastBatchWatermark; }
+    byte[] getLastBatchWatermark() {
+        return lastBatchWatermark;
+    }
 
     Map<Integer, ShardState> getStates() {
         return states;
@@ -62,7 +66,7 @@ final class LogReplay {
         copies.clear();
         for (LogRecord record = reader.readRecord(position); record != null; record = reader.readRecord(position)) {
             hasForeignRecords |= finalBatchCount > 1;
-if (record.index() < 0) {
+            if (record.index() < 0) {
                 throw new MalformedDataException("record index " + record.index() + " is negative");
             } else if (record.type().isEntry()) {
                 replayEntry(record, segment, position);
@@ -72,7 +76,9 @@ if (record.index() < 0) {
             position += record.getByteCount();
             if (record.type() == RecordType.BATCH_END) {
                 lastBatchWatermark = SegmentWrite.encodeWatermark(segment, position);
-if (finalBatchCount > 0 || Arrays.equals(watermark, lastBatchWatermark)) { finalBatchCount++; }
+                if (finalBatchCount > 0 || Arrays.equals(watermark, lastBatchWatermark)) {
+                    finalBatchCount++;
+                }
                 position += LogRecord.getPadding(position, segment.header().blockBytes())
                         .length();
             }

@@ -49,13 +49,13 @@ public final class SegmentStore {
                     "a segment in " + environment.disk() + " is malformed: " + exception.getMessage(), exception);
         }
         if (replay.isDiskCurrent()) {
-// Otherwise each further crash could add a batch after the watermark.
-environment.disk().writeWatermark(replay.getLastBatchWatermark());
-}
-writer = new LogWriter(environment, logQueue, pool.startSegment());
+            // Otherwise each further crash could add a batch after the watermark.
+            environment.disk().writeWatermark(replay.getLastBatchWatermark());
+        }
+        writer = new LogWriter(environment, logQueue, pool.startSegment());
         replay.getStates()
-                .forEach((shardId, state) -> logs.put(
-                        shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isDiskCurrent())));
+                .forEach((shardId, state) ->
+                        logs.put(shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isDiskCurrent())));
         writeCheckpoint();
         deleteUnusedSnapshots();
         reserveBytes = Math.min(

@@ -62,9 +62,11 @@ final class ReadinessCheck {
         for (NodeController controller : expected) {
             LocalNode node = controller.getNode();
             // The port alone could belong to the cluster of which this directory is a copy.
-if (status.nodes().stream()
-                    .noneMatch(entry ->
-                            entry.process().dataDirectory().equals(node.dataDirectory().toString()) && !entry.state().equals("down"))) {
+            if (status.nodes().stream()
+                    .noneMatch(entry -> entry.process()
+                                    .dataDirectory()
+                                    .equals(node.dataDirectory().toString())
+                            && !entry.state().equals("down"))) {
                 return "a node of " + node.machine() + " has not joined or does not answer";
             }
         }

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
@@ -59,14 +60,17 @@ final class HostedShard implements StateMachine {
         if (termResponders.size() == MAX_TRACKED_REQUESTS) {
             termResponders.remove(termResponders.iterator().next());
         }
-        if (!termResponders.add(responder) && request instanceof DataRequest.Append) {
+        boolean isRetransmission = !termResponders.add(responder);
+        if (isRetransmission && request instanceof DataRequest.Append) {
             // Logging each retransmission of a batch that is still pending would keep a slow log from ever catching up.
             if (replica.isDiskFull()) {
-                responder.accept(new Failure(
-                        ErrorCode.DISK_FULL,
-                        "shard " + replica.getShardId() + " cannot write its log, because a disk is full",
-                        true));
+                responder.accept(createDiskFullFailure(true));
             }
+            return;
+        }
+        if (isRetransmission && opensChannels(request) && replica.isDiskFull()) {
+            // An open has no effect on messages, so a send that waits for it is definitely not applied.
+            responder.accept(createDiskFullFailure(false));
             return;
         }
         service.onRequest(request, role, response -> {
@@ -78,6 +82,18 @@ final class HostedShard implements StateMachine {
                                 : response);
             }
         });
+    }
+
+    private static boolean opensChannels(Request request) {
+        return request instanceof DataRequest.Execute execute
+                && execute.groups().stream().allMatch(group -> group.operation() instanceof Operation.OpenChannel);
+    }
+
+    private Failure createDiskFullFailure(boolean isPending) {
+        return new Failure(
+                ErrorCode.DISK_FULL,
+                "shard " + replica.getShardId() + " cannot write its log, because a disk is full",
+                isPending);
     }
 
     Response createRedirect() {

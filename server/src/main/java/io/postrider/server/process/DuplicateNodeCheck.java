@@ -1,24 +1,25 @@
 package io.postrider.server.process;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.UncheckedIOException;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.routing.Router;
-import io.postrider.transport.TransportLoop;
-import io.postrider.transport.Transport;
-import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.cluster.ProcessInfo;
-import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
-import io.postrider.transport.JsonFiles;
-import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.transport.ClusterFile;
+import io.postrider.transport.JsonFiles;
+import io.postrider.transport.Transport;
+import io.postrider.transport.TransportLoop;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Refuses to start a copy of a data directory whose original still runs. Safety does not depend on it: a copy that
  * passes, because the original is unreachable, fences the original.
@@ -62,7 +63,12 @@ final class DuplicateNodeCheck {
             TransportLoop loop = transport.getLoop(0);
             CompletableFuture<Response> response = new CompletableFuture<>();
             loop.execute(() -> Router.createForClient(loop, loop, List.of(node))
-                    .callNode(node, ShardIds.CATALOG, new ClusterRequest.GetNodeReport(false), PROBE_TIMEOUT_MS, response::complete));
+                    .callNode(
+                            node,
+                            ShardIds.CATALOG,
+                            new ClusterRequest.GetNodeReport(false),
+                            PROBE_TIMEOUT_MS,
+                            response::complete));
             return response.join();
         }
     }

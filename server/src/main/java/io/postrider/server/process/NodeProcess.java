@@ -49,7 +49,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodePageAllocator pages;
     private final Transport transport;
     private final NodeRuntime runtime;
-private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 
     NodeProcess(NodeOptions options, NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
@@ -72,7 +72,7 @@ private final CompletableFuture<Boolean> started = new CompletableFuture<>();
                 options.site(),
                 options.machine());
         DuplicateNodeCheck.requireOriginalStopped(cluster, directory.getPath(), self);
-boolean isRestart = Files.exists(directory.getLoopDirectory(0));
+        boolean isRestart = Files.exists(directory.getLoopDirectory(0));
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
         NodeConfig config = new NodeConfig(
@@ -86,11 +86,11 @@ boolean isRestart = Files.exists(directory.getLoopDirectory(0));
         List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
         // A copy that cannot bind the port of its original must exit before its replicas fence that process.
-InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
-transport.listen(
-new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
-runtime.start(failureHandler::accept);
-started.complete(true);
+        InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
+        transport.listen(
+                new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
+        runtime.start(failureHandler::accept);
+        started.complete(true);
         // On one core the engine's start would delay the replicas, which a quorum may be waiting for.
         boolean defersWarmUp = isRestart && coreCount == 1;
         LoopEnvironment lastEnvironment = environments.getLast();
@@ -116,7 +116,7 @@ started.complete(true);
     public byte[] formatMetrics() {
         CompletableFuture<NodeReport> report = new CompletableFuture<>();
         started.join();
-runtime.collectReport(report::complete);
+        runtime.collectReport(report::complete);
         return new NodeMetrics(
                         report.orTimeout(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join(),
                         transport.getStatistics(),

@@ -1,19 +1,21 @@
 package io.postrider.server.local;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.protocol.runtime.Role;
 import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeOptions;
-import io.postrider.protocol.runtime.Role;
 import io.postrider.transport.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Processes that start on a copy of a running cluster's directory exit, and leave the original running. */
 class CopiedClusterTest {
     @TempDir
@@ -25,7 +27,8 @@ class CopiedClusterTest {
         Path copyDirectory = directory.resolve("copy");
         try (LocalCluster original = LocalCluster.start(new LocalClusterOptions(originalDirectory))) {
             copyIdentities(originalDirectory, copyDirectory);
-            assertThatThrownBy(() -> LocalCluster.start(new LocalClusterOptions(copyDirectory)).close())
+            assertThatThrownBy(() -> LocalCluster.start(new LocalClusterOptions(copyDirectory))
+                            .close())
                     .hasMessageContainingAll("has exited", "in use");
 
             LocalNode node = LocalCluster.open(copyDirectory).listNodes().getFirst();
@@ -44,7 +47,8 @@ class CopiedClusterTest {
     /** Omits the logs, which change during the copy. */
     private static void copyIdentities(Path source, Path destination) throws IOException {
         try (Stream<Path> paths = Files.walk(source, 3)) {
-            for (Path path : paths.filter(file -> file.toString().endsWith(".json")).toList()) {
+            for (Path path :
+                    paths.filter(file -> file.toString().endsWith(".json")).toList()) {
                 Path target = destination.resolve(source.relativize(path));
                 Files.createDirectories(target.getParent());
                 Files.copy(path, target);
@@ -56,8 +60,17 @@ class CopiedClusterTest {
         Path nodeFile = ClusterFile.getRoleFile(clusterDirectory, Role.NODE);
         String address = "127.0.0.2:" + node.port();
         NodeController controller = new NodeController(clusterDirectory, node);
-        NodeOptions options = new NodeOptions(nodeFile.toString(), node.dataDirectory().toString(), ClusterFile.read(nodeFile).seeds(),
-                Map.of(), address, address, "region-0", node.site(), node.machine(), "");
+        NodeOptions options = new NodeOptions(
+                nodeFile.toString(),
+                node.dataDirectory().toString(),
+                ClusterFile.read(nodeFile).seeds(),
+                Map.of(),
+                address,
+                address,
+                "region-0",
+                node.site(),
+                node.machine(),
+                "");
         controller.startIfDown(options, MachineShare.divideMachine(1, 4), new LocalClusterOptions(clusterDirectory));
         return controller;
     }

@@ -60,6 +60,10 @@ public final class SendStream implements ClusterAccess.ChannelListener {
         return messages.size() - answeredCount;
     }
 
+    public @Nullable Failure getStallReason() {
+        return channel.getStallReason();
+    }
+
     public @Nullable Failure getFailure() {
         return failure;
     }

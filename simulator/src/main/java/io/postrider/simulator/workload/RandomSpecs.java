@@ -14,8 +14,6 @@ public final class RandomSpecs {
     /** Low enough that the busier shards of a run take checkpoints. */
     private static final int CHECKPOINT_BYTES = 2048;
 
-    
-
     private RandomSpecs() {}
 
     public static ClusterSpec drawClusterSpec(Scheduler scheduler) {
