@@ -3,6 +3,7 @@ package io.postrider.transport;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.Role;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -17,7 +18,7 @@ import javax.crypto.spec.SecretKeySpec;
  * Without TLS the token is never sent: {@link Hello}, {@link Challenge} and {@link Proof} show that both ends hold it.
  */
 sealed interface Handshake {
-    Codec<Handshake> CODEC = Codec.of(Handshake.class);
+    Codec<Handshake> CODEC = new HandshakeCodec();
     SecureRandom RANDOM = new SecureRandom();
     int NONCE_BYTES = 16;
 
@@ -28,6 +29,7 @@ sealed interface Handshake {
      * @param targetNodeId the required id of the server, or 0 for any
      * @param targetPort the advertised port; without TLS it stops a listener on another port from relaying the handshake
      */
+    @Tag(1)
     record Hello(
             String clusterId,
             Role role,
@@ -39,13 +41,17 @@ sealed interface Handshake {
             String token)
             implements Handshake {}
 
+    @Tag(2)
     record Challenge(byte[] nonce, byte[] mac) implements Handshake {}
 
+    @Tag(3)
     record Proof(byte[] mac) implements Handshake {}
 
+    @Tag(4)
     record Accepted(long nodeId) implements Handshake {}
 
     /** The server's last message. {@code permanent} means that the cluster file does not fit this server. */
+    @Tag(5)
     record Rejected(String reason, boolean permanent) implements Handshake {}
 
     /** Returns the MAC with which {@code side} proves that it holds {@code token}. */

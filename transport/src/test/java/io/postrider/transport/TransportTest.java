@@ -245,11 +245,11 @@ class TransportTest {
 
     @Test
     void namesAnUnknownWireVersion() throws Exception {
-        try (Socket socket = openSocket(2)) {
+        try (Socket socket = openSocket(1)) {
             int length = LittleEndian.getInt(socket.getInputStream().readNBytes(FrameDecoder.HEADER_BYTES), 0);
             assertThat(Handshake.CODEC.decode(Slice.of(socket.getInputStream().readNBytes(length))))
                     .isEqualTo(
-                            new Handshake.Rejected("wire format version 2 is unknown; the node has version 1", true));
+                            new Handshake.Rejected("wire format version 1 is unknown; the node has version 2", true));
         }
     }
 

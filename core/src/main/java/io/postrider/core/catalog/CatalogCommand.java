@@ -3,20 +3,24 @@ package io.postrider.core.catalog;
 import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
 import java.util.List;
 
 /** A log entry of the catalog. */
 public sealed interface CatalogCommand {
-    Codec<CatalogCommand> CODEC = Codec.of(CatalogCommand.class);
+    Codec<CatalogCommand> CODEC = Codec.ofStored(CatalogCommand.class);
 
     /** Registers the founders and the shards that they bootstrapped. Only the first one has an effect. */
+    @Tag(1)
     record Initialize(List<Topology.NodeEntry> founders, FailureDomain failureDomain) implements CatalogCommand {}
 
     /** Applies the requests in order, and then places replicas once. */
+    @Tag(2)
     record ApplyRequests(List<CatalogRequest> requests) implements CatalogCommand {}
 
     /** Spares the next leader from sending these assignments again. */
+    @Tag(3)
     record ConfirmDeliveries(List<Delivery> deliveries) implements CatalogCommand {}
 
     record Delivery(long nodeId, long assignmentVersion) {}

@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology.NodeEntry;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class CatalogState {
     /** Skipped in each new term, so that versions still increase after an operator accepted the loss of entries. */
     private static final long VERSION_GAP = 1 << 16;
 
-    private static final Codec<Part> PART_CODEC = Codec.of(Part.class);
+    private static final Codec<Part> PART_CODEC = Codec.ofStored(Part.class);
 
     /** In the order of joining. */
     private final Map<Long, NodeRecord> nodes = new LinkedHashMap<>();
@@ -49,6 +50,7 @@ final class CatalogState {
 
     sealed interface Part permits Header, ControllerPart, NodeRecord, ShardRecord {}
 
+    @Tag(1)
     record Header(
             FailureDomain failureDomain,
             long term,
@@ -58,6 +60,7 @@ final class CatalogState {
             List<Integer> abandonedShardIds)
             implements Part {}
 
+    @Tag(2)
     record ControllerPart(Controller controller) implements Part {}
 
     /** {@code assignmentListener} receives the id of each node whose assignment changes, in the middle of a command. */

@@ -2,6 +2,7 @@ package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Tag;
 
 /**
  * A node in the catalog.
@@ -10,6 +11,7 @@ import io.postrider.protocol.cluster.Topology;
  * @param assignmentVersion the catalog version at which the node's assignment last changed
  * @param isDelivered whether the node has received that assignment
  */
+@Tag(11)
 record NodeRecord(Topology.NodeEntry entry, long entryVersion, long assignmentVersion, boolean isDelivered)
         implements CatalogState.Part {
     NodeInfo getInfo() {

@@ -2,6 +2,7 @@ package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Tag;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
  * @param planVersion the catalog version of the last change
  * @param entryVersion the catalog version of the last change that the topology shows
  */
+@Tag(12)
 record ShardRecord(int shardId, Members members, Goal goal, long planVersion, long entryVersion)
         implements CatalogState.Part {
     /** The initial membership, or once {@code isEstablished} the newest that a leader reported. */

@@ -1,6 +1,7 @@
 package io.postrider.core.directory;
 
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
@@ -9,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A log entry of a directory shard. */
 public sealed interface DirectoryCommand {
-    Codec<DirectoryCommand> CODEC = Codec.of(DirectoryCommand.class);
+    Codec<DirectoryCommand> CODEC = Codec.ofStored(DirectoryCommand.class);
 
     /** Gives each unused name a mailbox id and queues its installation, unless {@code token} has been applied. */
+    @Tag(1)
     record ReserveNames(
             long token,
             List<NewMailbox> mailboxes,
@@ -19,12 +21,16 @@ public sealed interface DirectoryCommand {
             @Nullable String controller) implements DirectoryCommand {}
 
     /** The data shard has installed all mailboxes up to {@code lastMailboxId}. */
+    @Tag(2)
     record ConfirmInstall(int shardId, long lastMailboxId) implements DirectoryCommand {}
 
+    @Tag(3)
     record ChangeLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryCommand {}
 
-    /** Lists installed mailboxes under those of their names that are free. Release 0.3.0 cannot decode it. */
+    /** Lists installed mailboxes under those of their names that are free. */
+    @Tag(4)
     record AddNames(List<NamedLocation> entries) implements DirectoryCommand {}
 
+    @Tag(5)
     record IncrementGeneration() implements DirectoryCommand {}
 }

@@ -4,6 +4,7 @@ import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest.Installation;
@@ -30,7 +31,7 @@ final class DirectoryState {
     private static final long COUNTER_GAP = 1 << 20;
 
     private static final int MAX_TOKEN_COUNT = 16_384;
-    private static final Codec<Part> PART_CODEC = Codec.of(Part.class);
+    private static final Codec<Part> PART_CODEC = Codec.ofStored(Part.class);
 
     private final int shardId;
     private final NameTable names = new NameTable();
@@ -41,10 +42,13 @@ final class DirectoryState {
 
     sealed interface Part {}
 
+    @Tag(1)
     record Header(long term, long counter, List<Long> recentTokens) implements Part {}
 
+    @Tag(2)
     record Unconfirmed(int shardId, Installation installation) implements Part {}
 
+    @Tag(3)
     record Name(NamedLocation entry) implements Part {}
 
     DirectoryState(int shardId) {

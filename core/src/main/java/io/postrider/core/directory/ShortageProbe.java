@@ -87,7 +87,7 @@ final class ShortageProbe {
 
     private void sendProbe(int shardId) {
         Objects.requireNonNull(probes.get(shardId)).call = context.cluster()
-                .callShard(shardId, new DataRequest.Install(context.shardId(), List.of()), response -> {
+                .callShard(shardId, new DataRequest.CheckHeapSpace(), response -> {
                     boolean isShortage =
                             response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
                     finishProbe(shardId, isShortage ? (Failure) response : null);

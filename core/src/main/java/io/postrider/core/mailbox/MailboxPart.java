@@ -3,6 +3,7 @@ package io.postrider.core.mailbox;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.HandlerError;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * occur once, at the end.
  */
 public sealed interface MailboxPart {
-    Codec<MailboxPart> CODEC = Codec.of(MailboxPart.class);
+    Codec<MailboxPart> CODEC = Codec.ofStored(MailboxPart.class);
 
+    @Tag(1)
     record Header(
             long epoch,
             long firstOffset,
@@ -35,22 +37,31 @@ public sealed interface MailboxPart {
             List<PendingMove> moves)
             implements MailboxPart {}
 
+    @Tag(2)
     record BriefcaseUpdate(int groupId, BriefcaseChange change) implements MailboxPart {}
 
+    @Tag(3)
     record Channels(List<Channel.Image> channels) implements MailboxPart {}
 
+    @Tag(4)
     record RemovedChannels(List<Integer> channelIds) implements MailboxPart {}
 
+    @Tag(5)
     record Events(long firstOffset, long nextOffset, Slice records) implements MailboxPart {}
 
+    @Tag(6)
     record Requests(List<RequestLog.Entry> entries) implements MailboxPart {}
 
+    @Tag(7)
     record OutboxRoutes(Outbox.Counters counters, List<Route.Image> routes) implements MailboxPart {}
 
+    @Tag(8)
     record OutboxEntries(List<OutboxEntry> entries) implements MailboxPart {}
 
+    @Tag(9)
     record Log(Diagnostics.Counters counters, List<LogLine> lines) implements MailboxPart {}
 
+    @Tag(10)
     record DeadLetters(List<DeadLetter> letters) implements MailboxPart {}
 
     record GroupImage(

@@ -52,7 +52,7 @@ public final class DataShard implements ShardService {
                 ? attached
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of());
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
-        if (proposal.entry().commands().isEmpty()) {
+        if (proposal.entry().isCheckpoint()) {
             checkpointIndex = index;
         }
     }

@@ -47,7 +47,7 @@ final class EntryBuffer {
     /** A log entry with the receivers of its commands' responses. */
     record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {
         Proposal withTime(long timeMs) {
-            return new Proposal(new LogEntry(entry.term(), timeMs, entry.commands()), callbacks);
+            return new Proposal(new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint()), callbacks);
         }
     }
 
@@ -94,18 +94,19 @@ final class EntryBuffer {
     }
 
     void proposeCheckpoint() {
-        addProposal();
+        addProposal(true);
         flushProposals();
     }
 
-    private void addProposal() {
-        proposals.add(new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>()), new ArrayList<>()));
+    private void addProposal(boolean isCheckpoint) {
+        proposals.add(
+                new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint), new ArrayList<>()));
         proposalBytes.push(COMMAND_BYTES);
     }
 
     private void addCommand(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
         if (proposals.isEmpty() || proposalBytes.topInt() >= MAX_ENTRY_BYTES) {
-            addProposal();
+            addProposal(false);
         }
         proposals.getLast().entry().commands().add(command);
         proposals.getLast().callbacks().add(callback);

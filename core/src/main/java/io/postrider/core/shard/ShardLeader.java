@@ -86,8 +86,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Append append -> appends.onAppend(append.runs(), role, responder);
             case DataRequest.Execute execute -> operations.onExecute(execute, role, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
-            case DataRequest.Install install
-            when install.installations().isEmpty() ->
+            case DataRequest.CheckHeapSpace _ ->
                 responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));
             case DataRequest.Install install -> leadership.propose(new Command.InstallMailboxes(install), 0, responder);
             case DataRequest.Reserve reserve -> arrivals.onReserve(reserve, responder);

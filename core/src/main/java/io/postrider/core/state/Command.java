@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
@@ -29,28 +30,38 @@ public sealed interface Command {
     }
 
     /** The first command of each leader. It carries the limits so that all replicas apply the same ones. */
+    @Tag(1)
     record TakeOwnership(NodeInfo node, Limits limits) implements Command {}
 
+    @Tag(2)
     record AppendRuns(Slice runs) implements Command {}
 
+    @Tag(3)
     record InstallMailboxes(DataRequest.Install request) implements Command {}
 
+    @Tag(4)
     record ApplyOperation(DataRequest.OperationGroup group) implements Command {}
 
     /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. */
+    @Tag(5)
     record Sweep(int bucket) implements Command {}
 
+    @Tag(6)
     record ExpireTimer(long mailboxId, int groupId, String name, long generation) implements Command {}
 
     /** The directory no longer lists the deleted mailbox. */
+    @Tag(7)
     record ForgetDeletion(long mailboxId) implements Command {}
 
+    @Tag(8)
     record ForgetClosure(ChannelClosure closure) implements Command {}
 
     /** Removes a stale copy. The name and the outbox's channels stay, because they belong to the current copy. */
+    @Tag(9)
     record DiscardCopy(long mailboxId, long epoch) implements Command {}
 
     /** Makes a stale copy supersede the later epochs that a forced recovery has lost. */
+    @Tag(10)
     record RaiseEpoch(long mailboxId, long epoch, long newEpoch) implements Command {}
 
     /** The committed state from which handlers ran. */
@@ -61,6 +72,7 @@ public sealed interface Command {
      *
      * @param handler the handler of the last run
      */
+    @Tag(11)
     record Commit(
             RunId run,
             Handler handler,
@@ -69,32 +81,44 @@ public sealed interface Command {
             List<Effect> effects) implements RunCommand {}
 
     /** Counts a failed attempt at the group's cursor. */
+    @Tag(12)
     record FailRun(RunId run, String message, String stack) implements RunCommand {}
 
+    @Tag(13)
     record ReserveMailbox(long mailboxId, long moveId, String name, int sourceShardId) implements MoveCommand {}
 
+    @Tag(14)
     record ApplyChunk(DataRequest.CopyChunk chunk) implements MoveCommand {}
 
+    @Tag(15)
     record CancelReservation(long mailboxId, long reservationId) implements MoveCommand {}
 
+    @Tag(16)
     record AbortMove(long mailboxId, long moveId, Failure failure) implements MoveCommand {}
 
+    @Tag(17)
     record Depart(long mailboxId, long moveId, long reservationId) implements MoveCommand {}
 
+    @Tag(18)
     record Release(Departure.Key key) implements MoveCommand {}
 
+    @Tag(19)
     record BindRoute(long mailboxId, long epoch, String destination, long routeId, long destinationId, int channelId)
             implements OutboxCommand {}
 
+    @Tag(20)
     record ConfirmSends(long mailboxId, long epoch, String destination, long routeId, long sequence)
             implements OutboxCommand {}
 
     /** Turns the sends up to {@code sequence} into dead letters. Later ones use a new channel. */
+    @Tag(21)
     record FailSends(long mailboxId, long epoch, String destination, long routeId, long sequence, Failure failure)
             implements OutboxCommand {}
 
+    @Tag(22)
     record BindControl(long mailboxId, long epoch, long sequence, long targetId) implements OutboxCommand {}
 
+    @Tag(23)
     record CompleteControl(
             long mailboxId,
             long epoch,

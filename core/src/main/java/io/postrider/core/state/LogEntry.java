@@ -8,8 +8,8 @@ import java.util.List;
  *
  * @param term the term of the leader that decided the commands and ran the handlers
  * @param timeMs the leader's wall clock, which is the only time that the replicated state sees
- * @param commands empty in the entry that ends a checkpoint
+ * @param isCheckpoint whether the leader has just asked every group to commit
  */
-public record LogEntry(long term, long timeMs, List<Command> commands) {
-    public static final Codec<LogEntry> CODEC = Codec.of(LogEntry.class);
+public record LogEntry(long term, long timeMs, List<Command> commands, boolean isCheckpoint) {
+    public static final Codec<LogEntry> CODEC = Codec.ofStored(LogEntry.class);
 }

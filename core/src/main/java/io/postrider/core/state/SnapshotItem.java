@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import java.util.List;
@@ -10,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A data shard's snapshot is a sequence of these items. Parts belong to the preceding {@link Begin}. */
 sealed interface SnapshotItem {
-    Codec<SnapshotItem> CODEC = Codec.of(SnapshotItem.class);
+    Codec<SnapshotItem> CODEC = Codec.ofStored(SnapshotItem.class);
 
+    @Tag(1)
     record Shard(
             @Nullable NodeInfo owner,
             Limits limits,
@@ -22,6 +24,7 @@ sealed interface SnapshotItem {
             implements SnapshotItem {}
 
     /** Starts a served mailbox, or the copy of a reservation or departure if the respective component is present. */
+    @Tag(2)
     record Begin(
             long mailboxId,
             String name,
@@ -29,5 +32,6 @@ sealed interface SnapshotItem {
             @Nullable Long departureReservationId)
             implements SnapshotItem {}
 
+    @Tag(3)
     record Part(MailboxPart part) implements SnapshotItem {}
 }

@@ -50,7 +50,7 @@ final class ShardFixture implements PageAllocator {
 
     Response apply(Command command) {
         Response[] response = {Response.DONE};
-        applier.applyEntry(new LogEntry(1, 1000, List.of(command)), 1, List.of(value -> response[0] = value));
+        applier.applyEntry(new LogEntry(1, 1000, List.of(command), false), 1, List.of(value -> response[0] = value));
         return response[0];
     }
 

@@ -120,13 +120,6 @@ final class StatusBuilder {
                 .toList();
     }
 
-    List<NodeInfo> listReachableNodes() {
-        return topology.getNodes().stream()
-                .map(Topology.NodeEntry::info)
-                .filter(node -> reportsByNode.containsKey(node.id()))
-                .toList();
-    }
-
     List<LocatedReplica> listReplicas(int shardId) {
         return replicasByShard.getOrDefault(shardId, List.of());
     }

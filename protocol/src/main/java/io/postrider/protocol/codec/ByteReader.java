@@ -1,6 +1,7 @@
 package io.postrider.protocol.codec;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote, and throws {@link MalformedDataException} on truncated input. */
 public final class ByteReader {
@@ -44,6 +45,16 @@ public final class ByteReader {
         }
         position = start + length;
         return start;
+    }
+
+    /** Skips {@code prefix} and returns true if the remaining bytes start with it. */
+    boolean skipPrefix(byte[] prefix) {
+        int end = position + prefix.length;
+        if (end > limit || !Arrays.equals(array, position, end, prefix, 0, prefix.length)) {
+            return false;
+        }
+        position = end;
+        return true;
     }
 
     /** Reads an unsigned byte. */

@@ -5,35 +5,75 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives codecs from type declarations, which must not be recursive.
+ * Derives codecs from type declarations, which must not be recursive. docs/storage-format.md describes the encoding.
  *
- * <p>A record is its components in order. An enum is its ordinal. A list has a count prefix and a nullable value a
- * presence byte. A member of a sealed interface starts with the hash code of its simple name. Renaming such a member,
- * or reordering components or constants, therefore changes the wire and disk formats.
+ * <p>A declaration may gain record components and enum constants at its end, and members with a new {@link Tag}.
  */
-final class CodecFactory {
+sealed class CodecFactory permits Format1CodecFactory {
+    static final CodecFactory CURRENT = new CodecFactory();
+
     private static final Map<Class<?>, Codec<Object>> SCALARS = Map.of(
             boolean.class,
-                    createCodec((writer, value) -> writer.writeBoolean((Boolean) value), ByteReader::readBoolean),
-            int.class, createCodec((writer, value) -> writer.writeVarInt((Integer) value), ByteReader::readVarInt),
-            long.class, createCodec((writer, value) -> writer.writeVarLong((Long) value), ByteReader::readVarLong),
-            double.class, createCodec((writer, value) -> writer.writeDouble((Double) value), ByteReader::readDouble),
-            String.class, createCodec((writer, value) -> writer.writeString((String) value), ByteReader::readString),
-            byte[].class, createCodec((writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes),
-            Slice.class, createCodec((writer, value) -> writer.writeSlice((Slice) value), ByteReader::readSlice));
+            new FunctionCodec((writer, value) -> writer.writeBoolean((Boolean) value), ByteReader::readBoolean, false),
+            int.class,
+            new FunctionCodec((writer, value) -> writer.writeVarInt((Integer) value), ByteReader::readVarInt, 0),
+            long.class,
+            new FunctionCodec((writer, value) -> writer.writeVarLong((Long) value), ByteReader::readVarLong, 0L),
+            double.class,
+            new FunctionCodec((writer, value) -> writer.writeDouble((Double) value), ByteReader::readDouble, 0.0),
+            String.class,
+            new FunctionCodec((writer, value) -> writer.writeString((String) value), ByteReader::readString, ""),
+            byte[].class,
+            new FunctionCodec((writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes, new byte[0]),
+            Slice.class,
+            new FunctionCodec((writer, value) -> writer.writeSlice((Slice) value), ByteReader::readSlice, Slice.EMPTY));
 
-    private CodecFactory() {}
+    record FunctionCodec(
+            BiConsumer<ByteWriter, Object> encoder,
+            Function<ByteReader, Object> decoder,
+            @Nullable Object defaultValue) implements Codec<Object> {
+        @Override
+        public void write(ByteWriter writer, Object value) {
+            encoder.accept(writer, value);
+        }
 
-    static Codec<Object> createCodec(Class<?> type) {
+        @Override
+        public Object read(ByteReader reader) {
+            return decoder.apply(reader);
+        }
+
+        @Override
+        public boolean isDefault(Object value) {
+            if (defaultValue == null) {
+                return false;
+            }
+            if (value instanceof byte[] bytes) {
+                return bytes.length == 0;
+            }
+            if (value instanceof Slice slice) {
+                return slice.length() == 0;
+            }
+            return value instanceof List<?> list ? list.isEmpty() : defaultValue.equals(value);
+        }
+
+        @Override
+        public @Nullable Object getDefault() {
+            return defaultValue;
+        }
+    }
+
+    final Codec<Object> createCodec(Class<?> type) {
         Codec<Object> scalar = SCALARS.get(MethodType.methodType(type).unwrap().returnType());
         if (scalar != null) {
             return scalar;
@@ -47,84 +87,60 @@ final class CodecFactory {
         if (!type.isRecord()) {
             throw new IllegalArgumentException("no codec for " + type.getName());
         }
+        return createRecordCodec(type);
+    }
+
+    final Codec<Object> createComponentCodec(AnnotatedType type) {
+        Codec<Object> codec = type instanceof AnnotatedParameterizedType list
+                ? createListCodec(list.getAnnotatedActualTypeArguments()[0])
+                : createCodec((Class<?>) type.getType());
+        return type.isAnnotationPresent(Nullable.class) ? createNullableCodec(codec) : codec;
+    }
+
+    Codec<Object> createRecordCodec(Class<?> type) {
         return new RecordCodec(type);
     }
 
-    @SuppressWarnings("NullAway") // Only components declared @Nullable receive null.
-    static Codec<Object> createComponentCodec(AnnotatedType type) {
-        Codec<Object> codec = type instanceof AnnotatedParameterizedType list
-                ? createListCodec(createComponentCodec(list.getAnnotatedActualTypeArguments()[0]))
-                : createCodec((Class<?>) type.getType());
-        if (!type.isAnnotationPresent(Nullable.class)) {
-            return codec;
-        }
-        return createCodec(
-                (writer, value) -> {
-                    writer.writeBoolean(value != null);
-                    if (value != null) {
-                        codec.write(writer, value);
-                    }
-                },
-                reader -> reader.readBoolean() ? codec.read(reader) : null);
+    Codec<Object> createNullableCodec(Codec<Object> codec) {
+        return new FunctionCodec(codec::write, codec::read, null);
     }
 
-    private static Codec<Object> createListCodec(Codec<Object> elementCodec) {
-        return createCodec(
-                (writer, value) -> {
-                    List<?> list = (List<?>) value;
-                    writer.writeVarInt(list.size());
-                    for (Object element : list) {
-                        elementCodec.write(writer, element);
-                    }
-                },
-                reader -> {
-                    int count = reader.readCount();
-                    if (count == 0) {
-                        return List.of();
-                    }
-                    List<Object> list = new ArrayList<>(Math.min(count, 4096));
-                    for (int index = 0; index < count; index++) {
-                        list.add(elementCodec.read(reader));
-                    }
-                    return list;
-                });
-    }
-
-    private static Codec<Object> createEnumCodec(Class<?> type) {
-        Object[] constants = type.getEnumConstants();
-        return createCodec((writer, value) -> writer.writeByte(((Enum<?>) value).ordinal()), reader -> {
-            int ordinal = reader.readByte();
-            if (ordinal >= constants.length) {
-                throw new MalformedDataException("unknown " + type.getSimpleName() + " ordinal " + ordinal);
-            }
-            return constants[ordinal];
-        });
-    }
-
-    private static Codec<Object> createUnionCodec(Class<?> type) {
+    Codec<Object> createUnionCodec(Class<?> type) {
         Int2ObjectOpenHashMap<Codec<Object>> codecsByTag = new Int2ObjectOpenHashMap<>();
+        IdentityHashMap<Class<?>, Integer> tags = new IdentityHashMap<>();
         for (Class<?> member : listMembers(type)) {
-            if (codecsByTag.put(member.getSimpleName().hashCode(), createCodec(member)) != null) {
-                throw new IllegalArgumentException("duplicate tag for " + member.getName());
+            Tag tag = member.getAnnotation(Tag.class);
+            if (tag == null || codecsByTag.put(tag.value(), createCodec(member)) != null) {
+                throw new IllegalArgumentException(
+                        member.getName() + " needs a @Tag that is unique in " + type.getName());
             }
+            tags.put(member, tag.value());
         }
-        return createCodec(
-                (writer, value) -> {
-                    int tag = value.getClass().getSimpleName().hashCode();
-                    writer.writeInt(tag);
-                    codecsByTag.get(tag).write(writer, value);
-                },
-                reader -> {
-                    int tag = reader.readInt();
-                    Codec<Object> codec = codecsByTag.get(tag);
-                    if (codec == null) {
-                        throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
-                    }
-                    return codec.read(reader);
-                });
+        return new Codec<>() {
+            @Override
+            public void write(ByteWriter writer, Object value) {
+                int tag = Objects.requireNonNull(tags.get(value.getClass()));
+                writer.writeVarInt(tag);
+                codecsByTag.get(tag).write(writer, value);
+            }
+
+            @Override
+            public Object read(ByteReader reader) {
+                return readMember(type, codecsByTag, reader.readVarInt(), reader);
+            }
+        };
     }
 
-    private static Set<Class<?>> listMembers(Class<?> type) {
+    static Object readMember(
+            Class<?> type, Int2ObjectOpenHashMap<Codec<Object>> codecsByTag, int tag, ByteReader reader) {
+        Codec<Object> codec = codecsByTag.get(tag);
+        if (codec == null) {
+            throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
+        }
+        return codec.read(reader);
+    }
+
+    static Set<Class<?>> listMembers(Class<?> type) {
         if (!type.isSealed()) {
             return Set.of(type);
         }
@@ -135,18 +151,41 @@ final class CodecFactory {
         return members;
     }
 
-    private static Codec<Object> createCodec(
-            BiConsumer<ByteWriter, Object> encoder, Function<ByteReader, Object> decoder) {
-        return new Codec<>() {
-            @Override
-            public void write(ByteWriter writer, Object value) {
-                encoder.accept(writer, value);
-            }
+    private Codec<Object> createListCodec(AnnotatedType elementType) {
+        if (elementType.isAnnotationPresent(Nullable.class)) {
+            throw new IllegalArgumentException("no codec for a list of " + elementType);
+        }
+        Codec<Object> elementCodec = createComponentCodec(elementType);
+        return new FunctionCodec(
+                (writer, value) -> {
+                    List<?> list = (List<?>) value;
+                    writer.writeVarInt(list.size());
+                    for (Object element : list) {
+                        elementCodec.write(writer, element);
+                    }
+                },
+                reader -> {
+                    int count = reader.readCount();
+                    List<Object> list = count == 0 ? List.of() : new ArrayList<>(Math.min(count, 4096));
+                    for (int index = 0; index < count; index++) {
+                        list.add(elementCodec.read(reader));
+                    }
+                    return list;
+                },
+                List.of());
+    }
 
-            @Override
-            public Object read(ByteReader reader) {
-                return decoder.apply(reader);
-            }
-        };
+    private static Codec<Object> createEnumCodec(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        return new FunctionCodec(
+                (writer, value) -> writer.writeByte(((Enum<?>) value).ordinal()),
+                reader -> {
+                    int ordinal = reader.readByte();
+                    if (ordinal >= constants.length) {
+                        throw new MalformedDataException("unknown " + type.getSimpleName() + " ordinal " + ordinal);
+                    }
+                    return constants[ordinal];
+                },
+                constants[0]);
     }
 }

@@ -3,7 +3,6 @@ package io.postrider.protocol.routing;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
@@ -103,13 +102,8 @@ final class DirectoryCaller {
         }
 
         private void onResponse(Response response) {
-            // A node of release 0.1.0 refuses to relay.
-            if (response instanceof Failure) {
-                bypassRelay();
-            } else {
-                cancel();
-                callback.accept(response);
-            }
+            cancel();
+            callback.accept(response);
         }
 
         void bypassRelay() {

@@ -1,7 +1,6 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -15,7 +14,6 @@ import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -80,23 +78,13 @@ final class ShardRoute implements LeaderTracker.Listener {
         if (peer != leaderPeer) {
             return;
         }
-        // Repeating a request that the leader cannot decode would close its connection for all calls, again and again.
-        List<Call> failedCalls = calls.stream()
-                .filter(call -> call.needsUpgradedNode && call.receiver == peer)
-                .toList();
-        failedCalls.forEach(Call::cancel);
-        if (calls.isEmpty() && failedCalls.isEmpty()) {
+        if (calls.isEmpty()) {
             tracker.clearConfirmation();
-        } else if (calls.isEmpty()) {
-            // The node may be down, so the caller's retry must search for the leader.
-            tracker.clearLeader();
         } else {
             calls.forEach(call -> call.receiver = null);
             tracker.clearLeader();
             tracker.startSearch();
         }
-        failedCalls.forEach(call -> call.callback.accept(
-                new Failure(ErrorCode.UNAVAILABLE, "the leader of shard " + shardId + " closed the connection")));
     }
 
     @Override
@@ -176,7 +164,7 @@ final class ShardRoute implements LeaderTracker.Listener {
         private final long startedAtNs = loop.getNanoTime();
         private final RpcCaller.Exchange exchange;
         private final Consumer<Response> callback;
-        private final boolean needsUpgradedNode;
+
         /** A former leader's refusal of such a request does not keep its successor from applying a copy. */
         private final boolean ignoresFormerReceivers;
 
@@ -200,7 +188,7 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
-            needsUpgradedNode = request.needsUpgradedNode();
+
             ignoresFormerReceivers =
                     request instanceof DataRequest.Execute || request instanceof DirectoryRequest.Create;
             reportsOutcome = reportsOutcome(request);

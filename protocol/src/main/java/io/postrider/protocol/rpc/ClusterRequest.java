@@ -7,6 +7,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,7 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, GetTopology _ -> Role.DEVICE;
-            case GetNodeReport _, CollectReports _, RecoverReplica _, ProbeReconciliation _, ProbeNameRestoration _ ->
-                Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
             case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -28,33 +28,34 @@ public sealed interface ClusterRequest extends Request {
     sealed interface CatalogRequest extends ClusterRequest {}
 
     /** Answered at once: {@code Done} by the leader of the addressed shard, and {@code NotLeader} by any other node. */
+    @Tag(71)
     record Ping() implements ClusterRequest {}
 
     /**
      * Answered with {@code TopologyChanges} by any node: current if the catalog answers that node quickly, and otherwise
      * from the node's cache.
      */
+    @Tag(72)
     record GetTopology(long afterVersion) implements ClusterRequest {}
 
     /** Answered with {@code TopologyChanges} from the node's cache. */
+    @Tag(73)
     record GetCachedTopology(long afterVersion) implements ClusterRequest {}
 
     /** Answered with the node's own {@code NodeReports}, whose lists are empty unless {@code isDetailed}. */
+    @Tag(74)
     record GetNodeReport(boolean isDetailed) implements ClusterRequest {}
 
     /** Answered with the {@code NodeReports} of those {@code nodes} that answer the addressed node in time. */
+    @Tag(75)
     record CollectReports(List<NodeInfo> nodes, boolean isDetailed) implements ClusterRequest {}
 
     /** Revives the node's replica of the addressed shard, if it has no leader and its log still ends in {@code lastLogTerm}. */
+    @Tag(76)
     record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
 
-    /** Answered with {@code Done}. Version 0.2.0, which cannot apply the commands of a reconciliation, disconnects instead. */
-    record ProbeReconciliation() implements ClusterRequest {}
-
-    /** Answered with {@code Done}. Version 0.3.0, whose directory cannot restore names, disconnects instead. */
-    record ProbeNameRestoration() implements ClusterRequest {}
-
     /** Answered with {@code Done} once the follower is ready to lead the addressed shard. */
+    @Tag(77)
     record OfferLeadership(long planVersion) implements ClusterRequest {}
 
     /**
@@ -63,22 +64,28 @@ public sealed interface ClusterRequest extends Request {
      * @param contact null if the sender knows no cluster
      * @param silentIds nodes for which the sender needs a newer address
      */
+    @Tag(78)
     record Discover(Topology.NodeEntry sender, @Nullable ClusterContact contact, List<Long> silentIds)
             implements ClusterRequest {}
 
     /** Paxos phase 1 among the seeds if {@code founders} is empty, else phase 2. Answered with {@code FoundingVote}. */
+    @Tag(79)
     record ProposeFounders(long ballot, List<Topology.NodeEntry> founders) implements ClusterRequest {}
 
     /** From the catalog's leader to a node whose assignment has changed. Refused until the node has saved its controllers. */
+    @Tag(80)
     record Assign(Assignment assignment) implements ClusterRequest {}
 
     /** Answered with the {@code PlanResult} that the node has for the addressed shard. */
+    @Tag(81)
     record GetCachedPlan() implements ClusterRequest {}
 
     /** Answered with a {@code PlanResult}. */
+    @Tag(82)
     record GetPlan(int shardId) implements CatalogRequest {}
 
     /** Answered with {@code TopologyChanges}. */
+    @Tag(83)
     record ReadTopology(long afterVersion) implements CatalogRequest {}
 
     /**
@@ -86,14 +93,18 @@ public sealed interface ClusterRequest extends Request {
      *
      * @param entryVersion an existing entry is updated only if it has this version, so a late duplicate changes nothing
      */
+    @Tag(84)
     record Join(NodeInfo node, ProcessInfo process, long entryVersion) implements CatalogRequest {}
 
+    @Tag(85)
     record ReportMembership(Membership membership) implements CatalogRequest {}
 
     /** Abandons a shard that is not established, and gives its owner a new one with these first followers. */
+    @Tag(86)
     record RecreateShard(int shardId, List<Long> followerIds) implements CatalogRequest {}
 
     /** Answered with {@code ControllerLease}. If it is addressed to another shard, the node answers from its own copy. */
+    @Tag(87)
     record GetControllers(long knownVersion) implements CatalogRequest {}
 
     /**
@@ -101,8 +112,10 @@ public sealed interface ClusterRequest extends Request {
      *
      * @param baseVersion a version read after the call began. A later change of the same scope wins.
      */
+    @Tag(88)
     record PutController(String site, @Nullable String source, long baseVersion) implements CatalogRequest {}
 
     /** Starts to drain the nodes unless it has started, and is answered with {@code DrainProgress}. */
+    @Tag(89)
     record DrainNodes(List<Long> nodeIds) implements CatalogRequest {}
 }

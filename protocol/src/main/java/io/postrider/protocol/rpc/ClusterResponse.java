@@ -7,13 +7,16 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link ClusterRequest}. */
 public sealed interface ClusterResponse extends Response {
+    @Tag(71)
     record TopologyChanges(Topology topology) implements ClusterResponse {}
 
+    @Tag(72)
     record NodeReports(List<NodeReport> reports) implements ClusterResponse {}
 
     /**
@@ -22,20 +25,26 @@ public sealed interface ClusterResponse extends Response {
      * @param addresses claims that the receiver must verify
      * @param delayMs how long a caller without a cluster waits before it uses this answer, which paces a mass start
      */
+    @Tag(73)
     record Discovered(@Nullable ClusterContact contact, List<NodeInfo> addresses, int delayMs)
             implements ClusterResponse {}
 
     /** The durable state of a Paxos acceptor after a proposal. */
+    @Tag(74)
     record FoundingVote(boolean isGranted, long promisedBallot, long acceptedBallot, List<Topology.NodeEntry> founders)
             implements ClusterResponse {}
 
+    @Tag(75)
     record Joined(Assignment assignment) implements ClusterResponse {}
 
     /** {@code isAbandoned} says that the shard was never established and that its replicas must be deleted. */
+    @Tag(76)
     record PlanResult(@Nullable ShardPlan plan, boolean isAbandoned) implements ClusterResponse {}
 
     /** {@code controllers} is null if the caller's version is current. The lease starts when the request was sent. */
+    @Tag(77)
     record ControllerLease(@Nullable ControllerSet controllers, int leaseMs) implements ClusterResponse {}
 
+    @Tag(78)
     record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}
 }

@@ -2,6 +2,7 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
 import java.util.List;
@@ -15,22 +16,25 @@ public sealed interface DataRequest extends Request {
      *
      * @param runs consecutive runs in the {@link MessageRun} layout
      */
+    @Tag(1)
     record Append(Slice runs) implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time
      * while an item waits, and then reports that item as {@code Pending}.
      */
+    @Tag(2)
     record Execute(List<OperationGroup> groups) implements DataRequest {}
 
     /** Answered with {@code Reported}. */
+    @Tag(3)
     record GetReport() implements DataRequest {}
 
     /**
      * Nodes only. Creates the mailboxes whose ids exceed all that this directory shard installed here before. The
      * request must therefore list, in id order, a prefix of the directory shard's unconfirmed creations for this shard.
-     * An empty list asks whether the leader has heap for new mailboxes; only then can a shortage refuse the request.
      */
+    @Tag(4)
     record Install(int directoryShardId, List<Installation> installations) implements DataRequest {}
 
     /**
@@ -39,6 +43,7 @@ public sealed interface DataRequest extends Request {
      * @param sampleRecords messages that warm the groups' code; empty unless the mailbox is busy
      * @param destinations some of the mailboxes to which the groups send
      */
+    @Tag(5)
     record Reserve(
             long mailboxId,
             long moveId,
@@ -55,13 +60,16 @@ public sealed interface DataRequest extends Request {
      * Nodes only. Steps 3 and 5 of a move, answered with {@code Copied}. Chunk 0 of a higher {@code streamId} restarts
      * the copy, and the last chunk is sent only after the mailbox has departed.
      */
+    @Tag(6)
     record CopyChunk(long mailboxId, long reservationId, long streamId, int chunkIndex, boolean last, Slice parts)
             implements DataRequest {}
 
     /** Nodes only. Asks the source whether a reservation can still be used; answered with {@code MoveState}. */
+    @Tag(7)
     record QueryMove(long mailboxId, long moveId, long reservationId) implements DataRequest {}
 
     /** Nodes only. Answered with {@code MailboxPresence}. */
+    @Tag(8)
     record QueryMailbox(long mailboxId) implements DataRequest {}
 
     /**
@@ -70,10 +78,16 @@ public sealed interface DataRequest extends Request {
      * @param resolvesConflicts whether to also discard or restore the mailboxes that the directory does not list here. Set it
      *     only after every data shard has answered without it.
      */
+    @Tag(9)
     record Reconcile(boolean resolvesConflicts) implements DataRequest {}
 
     /** Sends the shard's mailboxes to the directory in {@code RestoreNames}, and is then answered with {@code Done}. */
+    @Tag(10)
     record ReclaimNames() implements DataRequest {}
+
+    /** Nodes only. Answered with {@code Done} if the leader has heap for new mailboxes. */
+    @Tag(11)
+    record CheckHeapSpace() implements DataRequest {}
 
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.ShardReport;
 import java.util.List;
@@ -12,6 +13,7 @@ public sealed interface DataResponse extends Response {
      *
      * @param destinationShardIds where mailboxes of the batch are about to move, so that the sender can connect early
      */
+    @Tag(11)
     record Appended(List<RunRefusal> refusals, List<Integer> destinationShardIds) implements DataResponse {
         public Appended(List<RunRefusal> refusals) {
             this(refusals, List.of());
@@ -19,17 +21,23 @@ public sealed interface DataResponse extends Response {
     }
 
     /** One result for each item, in the order of the request. */
+    @Tag(12)
     record Executed(List<OperationResult> results) implements DataResponse {}
 
+    @Tag(13)
     record Reported(ShardReport report) implements DataResponse {}
 
+    @Tag(14)
     record Reserved(long reservationId) implements DataResponse {}
 
     /** The index of the next chunk that the stream needs, or -1 if the reservation no longer exists. */
+    @Tag(15)
     record Copied(int nextChunkIndex) implements DataResponse {}
 
+    @Tag(16)
     record MoveState(boolean active) implements DataResponse {}
 
+    @Tag(17)
     record MailboxPresence(Presence presence) implements DataResponse {}
 
     /** What a shard holds of a mailbox. */

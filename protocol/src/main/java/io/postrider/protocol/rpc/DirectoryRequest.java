@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
@@ -20,9 +21,11 @@ public sealed interface DirectoryRequest extends Request {
     }
 
     /** A linearizable read, answered with {@code Locations}. */
+    @Tag(41)
     record LookUp(List<String> names) implements DirectoryRequest {}
 
     /** Answered with {@code Names}: a page of the matches after {@code afterName}, in {@code String} order. */
+    @Tag(42)
     record ListNames(String glob, String afterName) implements DirectoryRequest {}
 
     /**
@@ -31,6 +34,7 @@ public sealed interface DirectoryRequest extends Request {
      * @param token random, and the same for each retry, so that a late duplicate does not recreate a deleted mailbox
      * @param groups attached to each new mailbox as it is created
      */
+    @Tag(43)
     record Create(
             long token,
             List<NewMailbox> mailboxes,
@@ -38,18 +42,23 @@ public sealed interface DirectoryRequest extends Request {
             @Nullable String controller) implements DirectoryRequest {}
 
     /** Answered with a {@code Generation} above all earlier ones. */
+    @Tag(44)
     record AllocateGeneration() implements DirectoryRequest {}
 
     /** Nodes only. Raises the epochs of moved mailboxes, and removes deleted ones, where the mailbox id matches. */
+    @Tag(45)
     record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryRequest {}
 
     /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
+    @Tag(46)
     record ReconcileLocations(List<NamedLocation> entries) implements DirectoryRequest {}
 
     /** Nodes only. After a forced recovery of this shard, lists each served mailbox whose name is free. Answered with {@code Done}. */
+    @Tag(47)
     record RestoreNames(List<NamedLocation> entries) implements DirectoryRequest {}
 
     /** Removes {@code name} if its shard has lost the mailbox in a forced recovery. Answered with {@code Done} either way. */
+    @Tag(48)
     record ReleaseLostName(String name) implements DirectoryRequest {}
 
     /** An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token. */

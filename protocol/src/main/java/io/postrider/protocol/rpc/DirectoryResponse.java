@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers to {@link DirectoryRequest}. */
 public sealed interface DirectoryResponse extends Response {
     /** One result for each requested name, in order. */
+    @Tag(41)
     record Locations(List<NameResult> results) implements DirectoryResponse {}
 
     /**
@@ -14,13 +16,16 @@ public sealed interface DirectoryResponse extends Response {
      *
      * @param mayLackNames whether a forced recovery of this directory shard may have lost creations
      */
+    @Tag(42)
     record ReconciledLocations(List<NameResult> results, boolean mayLackNames) implements DirectoryResponse {}
 
     /** A page, possibly empty, and the {@code afterName} of the next one, or null after the last. */
+    @Tag(43)
     record Names(
             List<DirectoryRequest.NamedLocation> entries,
             @Nullable String nextAfterName) implements DirectoryResponse {}
 
+    @Tag(44)
     record Generation(long generation) implements DirectoryResponse {}
 
     /**

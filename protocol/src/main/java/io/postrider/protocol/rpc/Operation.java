@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.SenderIdentity;
 import java.util.List;
@@ -22,46 +23,60 @@ public sealed interface Operation {
     sealed interface Read extends Operation {}
 
     /** Returns {@code ChannelState}. Opening the same identity again returns the same channel. */
+    @Tag(1)
     record OpenChannel(SenderIdentity sender) implements Operation {}
 
+    @Tag(2)
     record CloseChannel(int channelId) implements Operation {}
 
     /** Returns the {@code ChannelState} of any generation of the sender, with zeros if there is none. */
+    @Tag(3)
     record GetChannel(SenderIdentity sender) implements Read {}
 
     /** Returns {@code Located}, and waits for a mailbox that is about to arrive. */
+    @Tag(4)
     record Locate() implements Read {}
 
     /** Returns {@code Described}. */
+    @Tag(5)
     record Describe() implements Read {}
 
+    @Tag(6)
     record AttachGroups(List<GroupSpec> groups) implements Deduplicated {}
 
+    @Tag(7)
     record ReplaceGroup(GroupSpec group) implements Deduplicated {}
 
     /** Returns {@code Detached}, or without {@code awaitResult} possibly {@code Completed} once it is accepted. */
+    @Tag(8)
     record DetachGroup(String group, boolean force, boolean awaitResult) implements Deduplicated {}
 
+    @Tag(9)
     record ResumeGroup(String group, boolean skip) implements Deduplicated {}
 
     /**
      * Returns {@code Located} once the mailbox serves on one of {@code acceptableShardIds}. If it is on none of them
      * when this move's turn comes, it moves to {@code destinationShardId}.
      */
+    @Tag(10)
     record Move(int destinationShardId, List<Integer> acceptableShardIds) implements Deduplicated {}
 
     /**
      * With {@code awaitResult}, stays {@code Pending} until the name is free. It then returns {@code NotHere}, and the
      * directory no longer maps the name to this mailbox id.
      */
+    @Tag(11)
     record Delete(boolean force, boolean awaitResult) implements Operation {}
 
+    @Tag(12)
     record SetController(@Nullable String source) implements Deduplicated {}
 
     /** Returns {@code BriefcaseValue}. */
+    @Tag(13)
     record GetBriefcase(String group) implements Read {}
 
     /** Returns {@code Handled} once every group is suspended or has committed what was accepted, and its effects are done. */
+    @Tag(14)
     record WaitUntilHandled() implements Read {}
 
     /**
@@ -69,25 +84,32 @@ public sealed interface Operation {
      *
      * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes
      */
+    @Tag(15)
     record OpenSubscription(String name, boolean temporary) implements Deduplicated {}
 
     /**
      * Returns {@code Messages} from {@code fromOffset}, or from the cursor if that is higher. It is {@code Pending}
      * while there is none. One message may exceed {@code maxBytes}.
      */
+    @Tag(16)
     record Poll(String name, long fromOffset, int maxBytes) implements Read {}
 
     /** Cumulative and inclusive. */
+    @Tag(17)
     record Acknowledge(String name, long offset) implements Operation {}
 
+    @Tag(18)
     record DeleteSubscription(String name) implements Deduplicated {}
 
     /** Returns {@code DeadLetters}: a page with ids above {@code afterId}, which is empty after the last. */
+    @Tag(19)
     record ListDeadLetters(long afterId) implements Read {}
 
     /** Returns {@code Counted}. */
+    @Tag(20)
     record DeleteDeadLetters() implements Deduplicated {}
 
     /** Returns the retained {@code LogLines} with ids above {@code afterId}; {@code Pending} while there is none. */
+    @Tag(21)
     record ReadLog(long afterId) implements Read {}
 }

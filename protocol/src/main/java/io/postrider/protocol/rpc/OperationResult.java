@@ -2,6 +2,7 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.LogLine;
@@ -28,6 +29,7 @@ public sealed interface OperationResult
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
 
+    @Tag(1)
     record Completed() implements OperationResult {}
 
     /**
@@ -35,20 +37,27 @@ public sealed interface OperationResult
      *
      * @param progress changes while the operation advances, which restarts the caller's timeout
      */
+    @Tag(2)
     record Pending(long resumeToken, long progress) implements OperationResult {}
 
     /** The shard does not host the mailbox. The operation may have applied before the mailbox left. */
+    @Tag(3)
     record NotHere(@Nullable MailboxLocation hint) implements OperationResult {}
 
+    @Tag(4)
     record ChannelState(int channelId, long generation, long lastSequence) implements OperationResult {}
 
+    @Tag(5)
     record Located(MailboxLocation location, NodeInfo node) implements OperationResult {}
 
+    @Tag(6)
     record Described(MailboxDescription description) implements OperationResult {}
 
     /** The final briefcase, which is null if {@code createBriefcase} never succeeded. */
+    @Tag(7)
     record Detached(@Nullable BriefcaseChange briefcase, long unhandledCount) implements OperationResult {}
 
+    @Tag(8)
     record BriefcaseValue(BriefcaseChange briefcase) implements OperationResult {}
 
     /**
@@ -57,15 +66,20 @@ public sealed interface OperationResult
      * @param nextOffset the offset up to which the wait extended
      * @param destinations the mailboxes to which this one has an outbox channel, for transitive waits
      */
+    @Tag(9)
     record Handled(long nextOffset, List<MailboxDescription.Group> suspended, List<String> destinations)
             implements OperationResult {}
 
     /** For each message, its int64 offset and then its {@code EventRecord}. Offsets increase, with gaps. */
+    @Tag(10)
     record Messages(long nextOffset, Slice records) implements OperationResult {}
 
+    @Tag(11)
     record DeadLetters(List<DeadLetter> deadLetters) implements OperationResult {}
 
+    @Tag(12)
     record Counted(long count) implements OperationResult {}
 
+    @Tag(13)
     record LogLines(List<LogLine> lines) implements OperationResult {}
 }

@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. Any request may be answered with a {@link Failure} or {@link NotLeader}. */
@@ -8,6 +9,7 @@ public sealed interface Response
         permits Response.Done, Response.NotLeader, Failure, DataResponse, DirectoryResponse, ClusterResponse {
     Done DONE = new Done();
 
+    @Tag(1)
     record Done() implements Response {}
 
     /**
@@ -16,5 +18,6 @@ public sealed interface Response
      * @param leaderId the leader's node id, or 0 if unknown
      * @param membership the newest membership that this node knows
      */
+    @Tag(2)
     record NotLeader(long leaderId, @Nullable Membership membership) implements Response {}
 }

@@ -12,7 +12,6 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,20 +40,7 @@ class ClusterClientTest {
     }
 
     @Test
-    void doesNotRepeatARequestThatAnOlderNodeCannotDecode() {
-        for (Request request : List.of(new DirectoryRequest.ReleaseLostName("box"), new DataRequest.QueryMailbox(1))) {
-            cluster.unknownRequestTypes.add(request.getClass());
-            List<Response> responses = new ArrayList<>();
-
-            cluster.router.callShard(getDataShard(0), request, responses::add);
-            cluster.loop.runUntil(() -> !responses.isEmpty() || cluster.countRequests(request.getClass()) > 1);
-
-            assertThat(responses).singleElement().isInstanceOf(Failure.class);
-        }
-    }
-
-    @Test
-    void findsTheNewLeaderAfterADisconnectFailedTheOnlyCall() {
+    void findsTheNewLeaderAfterADisconnect() {
         cluster.loop.awaitResult(client.getTopology());
         cluster.nodes.getFirst().crashed = true;
         cluster.setLeader(getDataShard(0), 1);
@@ -66,8 +52,7 @@ class ClusterClientTest {
             cluster.loop.runUntil(() -> responses.size() == expectedCount);
         }
 
-        assertThat(responses.getFirst()).isInstanceOf(Failure.class);
-        assertThat(responses.getLast()).isEqualTo(Response.DONE);
+        assertThat(responses).containsExactly(Response.DONE, Response.DONE);
     }
 
     @Test

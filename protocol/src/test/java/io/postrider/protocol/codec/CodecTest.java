@@ -3,6 +3,7 @@ package io.postrider.protocol.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -15,9 +16,51 @@ class CodecTest {
 
     sealed interface Shape {}
 
+    @Tag(1)
     record Point(int x, long y, @Nullable String label, List<Long> weights, Role role) implements Shape {}
 
+    @Tag(200)
     record Origin() implements Shape {}
+
+    private record Original(int count) {}
+
+    private record Extended(
+            int count,
+            long total,
+            boolean isSet,
+            double ratio,
+            String text,
+            List<Long> values,
+            Role role,
+            Original nested,
+            @Nullable Long optional,
+            @Nullable Shape shape) {}
+
+    @Test
+    void absentComponentsGetTheirDefaults() {
+        assertThat(Codec.of(Extended.class).decode(Codec.of(Original.class).encode(new Original(7))))
+                .isEqualTo(new Extended(7, 0, false, 0, "", List.of(), Role.DEVICE, new Original(0), null, null));
+    }
+
+    @Test
+    void distinguishesZeroFromNullAndNegativeZero() {
+        Extended value =
+                new Extended(-1, -1, true, -0.0, "", List.of(0L), Role.NODE, new Original(0), 0L, new Origin());
+        Slice encoded = Codec.of(Extended.class).encode(value);
+
+        assertThat(Codec.of(Extended.class).decode(encoded)).isEqualTo(value);
+        assertThatThrownBy(() -> Codec.of(Original.class).decode(encoded)).hasMessageContaining("unknown component");
+    }
+
+    @Test
+    void storedCodecReadsBothFormats() {
+        Codec<Target> codec = Codec.ofStored(Target.class);
+        Target target = Target.ofSite("a");
+
+        assertThat(codec.decode(Slice.of(new byte[] {1, 1, 'a', 0, 0}))).isEqualTo(target);
+        assertThat(codec.encode(target).copyBytes()).containsExactly(0x80, 0, 1, 1, 'a');
+        assertThat(codec.decode(codec.encode(target))).isEqualTo(target);
+    }
 
     @Property(seed = "1", tries = 300)
     void decodesWhatItEncoded(@ForAll int x, @ForAll long y, @ForAll String label, @ForAll List<Long> weights) {

@@ -40,9 +40,6 @@ public final class ModelCluster implements Network {
     /** Every request that the router has transmitted. */
     public final List<Request> requests = new ArrayList<>();
 
-    /** The nodes close the connection on these, as an older release does. */
-    public final List<Class<? extends Request>> unknownRequestTypes = new ArrayList<>();
-
     public double lossProbability;
     public double duplicationProbability;
     public int maxJitterMicros;
@@ -124,7 +121,7 @@ public final class ModelCluster implements Network {
             RequestFrame frame = RequestFrame.CODEC.decode(parts[0]);
             requests.add(frame.request());
             transmitFrame(() -> {
-                if (crashed || unknownRequestTypes.contains(frame.request().getClass())) {
+                if (crashed) {
                     disconnectListeners.forEach(listener -> listener.accept(this));
                 } else if (!frozen) {
                     serveRequest(frame);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A small file that is replaced atomically and carries a format version and a checksum. All calls block. */
 public record MetadataFile(Disk disk, String name) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 8;
 
     /** Returns null if the file does not exist, and throws if it is damaged or has an unknown format version. */
@@ -23,9 +23,9 @@ public record MetadataFile(Disk disk, String name) {
                 throw new IOException("file " + name + " is damaged: its checksum does not match");
             }
             int version = LittleEndian.getInt(bytes, 4);
-            if (version != FORMAT_VERSION) {
+            if (version < 1 || version > FORMAT_VERSION) {
                 throw new IOException("file " + name + " has format version " + version
-                        + ", but this release reads only version " + FORMAT_VERSION);
+                        + ", but this release reads only versions 1 to " + FORMAT_VERSION);
             }
             return new Slice(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
         }

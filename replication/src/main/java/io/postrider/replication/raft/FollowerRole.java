@@ -10,8 +10,6 @@ import java.util.List;
 
 /** Follows one leader in one term: stores its entries and acknowledges them when they are durable. */
 final class FollowerRole {
-    /** A leader of release 0.1.0 rarely sets all of these by chance, and then only one response is late. */
-    private static final long DEFERRABLE_BITS = 1023;
 
     private final ReplicaContext context;
     private final ConsensusListener listener;
@@ -28,19 +26,6 @@ final class FollowerRole {
         this.listener = listener;
         this.leader = leader;
         log = context.log();
-    }
-
-    /** Returns the first sequence from {@code minSequence} for which {@link #isDeferrable} has the given result. */
-    static long markSequence(long minSequence, boolean isDeferrable) {
-        if (isDeferrable) {
-            return minSequence | DEFERRABLE_BITS;
-        }
-        return isDeferrable(minSequence) ? minSequence + 1 : minSequence;
-    }
-
-    /** Returns whether {@code sequence} marks an idle heartbeat, whose response may wait for the follower's own heartbeats. */
-    static boolean isDeferrable(long sequence) {
-        return (sequence & DEFERRABLE_BITS) == DEFERRABLE_BITS;
     }
 
     long getLeaderId() {
@@ -80,7 +65,7 @@ final class FollowerRole {
         if (commitIndex > log.getCommitIndex()) {
             listener.onCommitted(commitIndex);
         }
-        if (entries.isEmpty() && isDeferrable(append.sequence())) {
+        if (entries.isEmpty() && append.isDeferrable()) {
             isAcknowledgementDue = true;
         } else if (entries.isEmpty() || log.getDurableIndex() >= matchIndex) {
             sendAcknowledgement();

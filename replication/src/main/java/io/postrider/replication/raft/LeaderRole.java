@@ -78,8 +78,8 @@ final class LeaderRole {
         return log.getCommitIndex() >= firstIndex;
     }
 
-    long allocateSequence(boolean isDeferrable) {
-        lastSequence = FollowerRole.markSequence(Math.max(lastSequence + 1, getElapsedMicros()), isDeferrable);
+    long allocateSequence() {
+        lastSequence = Math.max(lastSequence + 1, getElapsedMicros());
         return lastSequence;
     }
 

@@ -24,6 +24,7 @@ final class Replicator {
     private long windowStartIndex;
     private long minResponseSequence = 1;
     private long confirmedSequence;
+    private long lastDeferrableSequence;
     private boolean isProbing;
     private boolean isLoading;
     private boolean isClosed;
@@ -79,7 +80,7 @@ final class Replicator {
         // A late duplicate does not show that the member is alive.
         if (response.sequence() > confirmedSequence) {
             confirmedSequence = response.sequence();
-            health.onResponse(FollowerRole.isDeferrable(confirmedSequence) ? 0 : roundTripMs);
+            health.onResponse(confirmedSequence <= lastDeferrableSequence ? 0 : roundTripMs);
         }
         if (response.sequence() == confirmedSequence) {
             health.setReported(response.health());
@@ -98,7 +99,7 @@ final class Replicator {
         // The match index falls if the member's disk was rolled back.
         health.setMatchIndex(Math.min(health.getMatchIndex(), response.index()));
         sentIndex = response.index();
-        minResponseSequence = leader.allocateSequence(false);
+        minResponseSequence = leader.allocateSequence();
         if (sentIndex < index.getBaseIndex()) {
             listener.offerSnapshot(peer);
         } else {
@@ -147,13 +148,18 @@ final class Replicator {
 
     private void sendAppend(long previousIndex, List<LogRecord> entries, boolean isDeferrable) {
         ShardLog log = context.log();
+        long sequence = leader.allocateSequence();
+        if (isDeferrable) {
+            lastDeferrableSequence = sequence;
+        }
         Message append = new Message.Append(
                 log.getTerm(),
-                leader.allocateSequence(isDeferrable),
+                sequence,
                 index.getPosition(previousIndex),
                 log.getCommitIndex(),
                 leader.getReplicatedIndex(),
-                health.getRoundTripMs() + leader.getIdleDelayMs() / 2);
+                health.getRoundTripMs() + leader.getIdleDelayMs() / 2,
+                isDeferrable);
         context.send(peer, append, entries);
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The consecutive entries of one shard that follow a base position, and the memberships among them. */
 public final class EntryIndex {
-    public static final Codec<Membership> MEMBERSHIP_CODEC = Codec.of(Membership.class);
+    public static final Codec<Membership> MEMBERSHIP_CODEC = Codec.ofStored(Membership.class);
     static final long UNKNOWN_TERM = -1;
 
     private final TreeMap<Long, Membership> memberships = new TreeMap<>();

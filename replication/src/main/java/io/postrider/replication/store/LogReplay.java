@@ -62,7 +62,7 @@ final class LogReplay {
 
     private void replaySegment(Segment segment) throws IOException {
         RecordReader reader = segment.openReader(READ_AHEAD_BYTES);
-        long position = segment.header().toRecord().getByteCount();
+        long position = reader.readByteCount(0);
         copies.clear();
         for (LogRecord record = reader.readRecord(position); record != null; record = reader.readRecord(position)) {
             hasForeignRecords |= finalBatchCount > 1;

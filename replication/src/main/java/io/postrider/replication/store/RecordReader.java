@@ -24,13 +24,17 @@ public final class RecordReader {
 
     /** Returns null if no intact record starts at {@code position}. */
     public @Nullable LogRecord readRecord(long position) throws IOException {
-        Slice header = readRange(position, LogRecord.HEADER_BYTES);
-        if (header == null) {
-            return null;
-        }
-        int length = LogRecord.HEADER_BYTES + LittleEndian.getInt(header.array(), header.offset() + Integer.BYTES);
+        int length = readByteCount(position);
         Slice bytes = length < LogRecord.HEADER_BYTES ? null : readRange(position, length);
         return bytes == null ? null : LogRecord.decode(salt + position, bytes);
+    }
+
+    /** Returns the unverified size of the record at {@code position}, or 0 at the end of the file. */
+    int readByteCount(long position) throws IOException {
+        Slice header = readRange(position, LogRecord.HEADER_BYTES);
+        return header == null
+                ? 0
+                : LogRecord.HEADER_BYTES + LittleEndian.getInt(header.array(), header.offset() + Integer.BYTES);
     }
 
     /** Like {@link #readRecord}, for a record of {@code byteCount} bytes, without reading its neighbours. */

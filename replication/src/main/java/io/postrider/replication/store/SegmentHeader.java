@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstLiveSequence the oldest segment that was still needed when this one started
  */
 record SegmentHeader(long sequence, long salt, long firstLiveSequence, int blockBytes) {
-    private static final int FORMAT_VERSION = 1;
-    private static final Codec<SegmentHeader> CODEC = Codec.of(SegmentHeader.class);
+    private static final int FORMAT_VERSION = 2;
+    private static final Codec<SegmentHeader> CODEC = Codec.ofStored(SegmentHeader.class);
 
     SegmentHeader {
         checkBlockBytes(blockBytes);
@@ -34,9 +34,9 @@ record SegmentHeader(long sequence, long salt, long firstLiveSequence, int block
         }
         ByteReader reader = new ByteReader(record.payload());
         int version = reader.readInt();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new IOException("file " + file.getName() + " has format version " + version
-                    + ", but this release reads only version " + FORMAT_VERSION);
+                    + ", but this release reads only versions 1 to " + FORMAT_VERSION);
         }
         return CODEC.read(reader);
     }

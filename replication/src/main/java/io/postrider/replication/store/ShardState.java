@@ -19,5 +19,5 @@ record ShardState(
         boolean isRecovering,
         Membership membership,
         @Nullable SnapshotInfo snapshot) {
-    static final Codec<ShardState> CODEC = Codec.of(ShardState.class);
+    static final Codec<ShardState> CODEC = Codec.ofStored(ShardState.class);
 }

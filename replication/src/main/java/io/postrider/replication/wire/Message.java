@@ -2,6 +2,7 @@ package io.postrider.replication.wire;
 
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.SnapshotInfo;
 import java.util.List;
@@ -19,9 +20,17 @@ public sealed interface Message {
      * @param sequence the microseconds since the leader's election, made unique
      * @param replicatedIndex the last index that all members have
      * @param roundTripMs the leader's estimate, by twice which the follower extends its election timeout
+     * @param isDeferrable marks an idle heartbeat, whose response may wait for the follower's own heartbeats
      */
+    @Tag(1)
     record Append(
-            long term, long sequence, LogPosition previous, long commitIndex, long replicatedIndex, int roundTripMs)
+            long term,
+            long sequence,
+            LogPosition previous,
+            long commitIndex,
+            long replicatedIndex,
+            int roundTripMs,
+            boolean isDeferrable)
             implements RaftMessage {}
 
     /**
@@ -29,6 +38,7 @@ public sealed interface Message {
      *
      * @param index if accepted, the last durable entry that matches the leader's log; else where to try next
      */
+    @Tag(2)
     record AppendResponse(long term, long sequence, boolean isAccepted, long index, Health health)
             implements RaftMessage {}
 
@@ -37,28 +47,37 @@ public sealed interface Message {
      *
      * @param nonce tells this candidacy from one in the same term that a rolled-back disk has forgotten
      */
+    @Tag(3)
     record VoteRequest(long term, long nonce, boolean isPreVote, LogPosition last) implements RaftMessage {}
 
+    @Tag(4)
     record VoteResponse(long term, long nonce, boolean isPreVote, boolean isGranted) implements RaftMessage {}
 
     /** Tells a follower whose log ends at {@code last} to start an election without a pre-vote. */
+    @Tag(5)
     record TimeoutNow(long term, LogPosition last) implements RaftMessage {}
 
     /** Spreads a committed membership, which creates or deletes the receiver's replica, and asks for its state. */
+    @Tag(6)
     record StateQuery(long nonce, Membership committed) implements Message {}
 
+    @Tag(7)
     record StateResponse(long nonce, long term, LogPosition last, Membership committed, List<Membership> pending)
             implements Message {}
 
     /** Tells a follower that the entries it needs are gone, and what to download instead. */
+    @Tag(8)
     record SnapshotOffer(SnapshotInfo snapshot, Membership committed) implements Message {}
 
+    @Tag(9)
     record SnapshotRead(long fileId, long position, int length) implements Message {}
 
     /** Answers a {@link SnapshotRead}. {@code bytes} is empty if the file is no longer available. */
+    @Tag(10)
     record SnapshotData(long fileId, long position, Slice bytes) implements Message {}
 
     /** Reports that a downloaded snapshot failed verification. */
+    @Tag(11)
     record SnapshotDamaged(long fileId) implements Message {}
 
     /** The condition of a follower. */

@@ -10,14 +10,15 @@ import java.util.zip.CRC32C;
 /** All that a node needs to continue a channel, so that no node keeps state for HTTP senders. */
 record ChannelHandle(String mailbox, long mailboxId, int channelId, String sender, long generation) {
     private static final int VERSION = 1;
-    private static final Codec<ChannelHandle> CODEC = Codec.of(ChannelHandle.class);
+    private static final Codec<ChannelHandle> CODEC = Codec.ofStored(ChannelHandle.class);
 
     static ChannelHandle parseText(String text) {
         try {
             ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text));
             if (reader.readByte() == VERSION) {
                 ChannelHandle handle = CODEC.read(reader);
-                if (handle.formatText().equals(text)) {
+                int checksum = computeChecksum(reader.getArray(), reader.getPosition());
+                if (reader.readInt() == checksum && !reader.hasRemaining()) {
                     return handle;
                 }
             }
@@ -32,9 +33,13 @@ record ChannelHandle(String mailbox, long mailboxId, int channelId, String sende
         ByteWriter writer = new ByteWriter();
         writer.writeByte(VERSION);
         CODEC.write(writer, this);
-        CRC32C checksum = new CRC32C();
-        checksum.update(writer.getArray(), 0, writer.getSize());
-        writer.writeInt((int) checksum.getValue());
+        writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * lease is renewed only on use. Without a lease, {@link ControllerQuorum} brings it up to date.
  */
 final class ControllerCache {
-    private static final Codec<ControllerSet> CODEC = Codec.of(ControllerSet.class);
+    private static final Codec<ControllerSet> CODEC = Codec.ofStored(ControllerSet.class);
     private static final int RENEWAL_TIMEOUT_MS = 250;
 
     private final CatalogClient catalog;

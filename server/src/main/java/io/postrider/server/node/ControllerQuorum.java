@@ -7,7 +7,6 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.replication.api.Replica;
 import java.util.ArrayList;
@@ -102,12 +101,11 @@ final class ControllerQuorum {
             this.voterCount = voterCount;
         }
 
-        /** A node of release 0.2.0 answers {@code NotLeader}. That counts, so that an upgrade keeps the shard available. */
         void onResponse(Response response) {
             ControllerSet newer = response instanceof ClusterResponse.ControllerLease copy ? copy.controllers() : null;
             if (newer != null) {
                 agent.getControllers().offerCopy(newer, router.getLoop(), this::countAnswer);
-            } else if (response instanceof Failure) {
+            } else if (!(response instanceof ClusterResponse.ControllerLease)) {
                 failureCount++;
                 checkQuorum();
             } else {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Discovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
-    private static final Codec<ClusterContact> CODEC = Codec.of(ClusterContact.class);
+    private static final Codec<ClusterContact> CODEC = Codec.ofStored(ClusterContact.class);
     private static final Backoff ROUND_BACKOFF = new Backoff(50, 700);
     private static final int MIN_LOOKUP_INTERVAL_MS = 3000;
     private static final int MAX_LOOKUP_INTERVAL_MS = 30_000;

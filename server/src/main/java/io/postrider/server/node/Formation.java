@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Formation {
     private static final Logger LOGGER = LoggerFactory.getLogger(Formation.class);
-    private static final Codec<FoundingVote> CODEC = Codec.of(FoundingVote.class);
+    private static final Codec<FoundingVote> CODEC = Codec.ofStored(FoundingVote.class);
     private static final int MAX_ACCEPTOR_COUNT = 5;
     private static final int MAX_CANDIDATE_COUNT = 1024;
     private static final int ANNOUNCEMENT_TIMEOUT_MS = 3000;

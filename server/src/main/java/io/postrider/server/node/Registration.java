@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Registers the node with the catalog, and keeps its newest assignment, on loop 0. */
 final class Registration {
     private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
-    private static final Codec<Assignment> CODEC = Codec.of(Assignment.class);
+    private static final Codec<Assignment> CODEC = Codec.ofStored(Assignment.class);
     private static final Backoff JOIN_BACKOFF = new Backoff(100, 10_000);
     private static final int ESTABLISHMENT_TIMEOUT_MS = 5000;
 

@@ -58,8 +58,7 @@ final class RequestDispatcher implements Network.Receiver {
             when shardId != ShardIds.CATALOG ->
                 responder.accept(agent.getControllers().readCopy(get.knownVersion()));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, role, responder);
-            case ClusterRequest.ProbeReconciliation _, ClusterRequest.ProbeNameRestoration _ ->
-                responder.accept(Response.DONE);
+
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,
                     ClusterRequest.OfferLeadership _,

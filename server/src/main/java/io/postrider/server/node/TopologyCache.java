@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only {@link #getSnapshot} and {@link #schedulePrefetch} may be called off loop 0.
  */
 final class TopologyCache {
-    private static final Codec<Topology> CODEC = Codec.of(Topology.class);
+    private static final Codec<Topology> CODEC = Codec.ofStored(Topology.class);
     private static final int REFRESH_TIMEOUT_MS = 1000;
     private static final int FIRST_FETCH_TIMEOUT_MS = 4000;
     private static final int MIRROR_TIMEOUT_MS = 3000;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaField;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.replication.store.RecordType;
 import java.io.IOException;
@@ -22,20 +23,24 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Codecs are derived from type declarations, so renaming or reordering can change a disk or wire format. This test pins
+ * Codecs are derived from type declarations, so reordering can change a disk or wire format. This test pins
  * every declaration that a codec uses. After a deliberate change, run it with {@code -DupdateFixtures}.
  */
 class FormatSchemaTest {
-    private static final Path SCHEMA_FILE = Path.of("src/test/resources/format-1.schema");
+    private static final Path SCHEMA_FILE = Path.of("src/test/resources/format-2.schema");
+
+    private static final Path FORMAT_1_FILE =
+            Path.of("../protocol/src/main/resources/io/postrider/protocol/codec/format-1.schema");
 
     private final Set<Class<?>> visitedTypes = new HashSet<>();
     private final List<String> declarations = new ArrayList<>();
 
-    @Test
-    void declarationsMatchFormatVersion1() throws IOException {
+    @BeforeEach
+    void declareTypes() {
         ArchitectureTest.CLASSES.stream()
                 .flatMap(type -> type.getFields().stream())
                 .filter(field -> field.getRawType().isEquivalentTo(Codec.class))
@@ -49,6 +54,35 @@ class FormatSchemaTest {
         // Their ordinals are written without a codec.
         List.of(RecordType.class, FrameType.class).forEach(this::declareType);
         Collections.sort(declarations);
+    }
+
+    @Test
+    void declarationsExtendFormatVersion1() throws IOException {
+        List<String> signatures = declarations.stream()
+                .map(FormatSchemaTest::removeComponentNames)
+                .toList();
+        for (String declaration : Files.readAllLines(FORMAT_1_FILE)) {
+            if (declaration.contains(" union(")) {
+                continue;
+            }
+            String signature = removeComponentNames(declaration);
+            String prefix = signature.endsWith("()") ? signature.replace(")", "") : signature.replace(")", ",");
+            assertThat(signatures.stream().anyMatch(current -> current.equals(signature) || current.startsWith(prefix)))
+                    .as(declaration)
+                    .isTrue();
+            String simpleName = declaration.replaceAll("^(\\w+\\.)*| .*", "");
+            assertThat(simpleName.hashCode() & 0xffff)
+                    .as("the prefix of format 2")
+                    .isNotEqualTo(0x80);
+        }
+    }
+
+    private static String removeComponentNames(String declaration) {
+        return declaration.contains(" enum(") ? declaration : declaration.replaceAll(" \\w+(?=[,)])| tag \\d+", "");
+    }
+
+    @Test
+    void declarationsMatchFormatVersion2() throws IOException {
 
         if (Boolean.getBoolean("updateFixtures")) {
             Files.write(SCHEMA_FILE, declarations);
@@ -74,7 +108,11 @@ class FormatSchemaTest {
                             .sorted());
         } else if (type.isRecord() && type != Slice.class) {
             addDeclaration(
-                    name + " record",
+                    name
+                            + (type.isAnnotationPresent(Tag.class)
+                                    ? " tag " + type.getAnnotation(Tag.class).value()
+                                    : "")
+                            + " record",
                     Arrays.stream(type.getRecordComponents())
                             .map(component -> formatType(component.getAnnotatedType()) + " " + component.getName()));
         }

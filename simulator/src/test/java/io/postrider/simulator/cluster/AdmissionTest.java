@@ -66,7 +66,6 @@ class AdmissionTest {
                 new ClusterRequest.GetNodeReport(true),
                 new ClusterRequest.CollectReports(List.of(node), true),
                 new ClusterRequest.RecoverReplica(RecoveryMode.ACCEPT_DATA_LOSS, 1),
-                new ClusterRequest.ProbeReconciliation(),
                 new ClusterRequest.GetControllers(0),
                 new ClusterRequest.PutController("", "allowMove", 0),
                 new ClusterRequest.DrainNodes(List.of(node.id())),

@@ -29,8 +29,7 @@ class CheckpointTest {
 
         @Override
         public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
-            if (replica.equals(observed)
-                    && LogEntry.CODEC.decode(entry).commands().isEmpty()) {
+            if (replica.equals(observed) && LogEntry.CODEC.decode(entry).isCheckpoint()) {
                 checkpointCount++;
             }
         }
