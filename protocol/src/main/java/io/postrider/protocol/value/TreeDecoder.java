@@ -4,10 +4,12 @@ import io.postrider.protocol.codec.MalformedDataException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one value into Java collections. */
@@ -20,11 +22,35 @@ final class TreeDecoder {
     private final int startPosition;
     private long referencedBytes;
 
-    private record ReferenceTarget(@Nullable Object value, long expandedBytes) {}
+    /** Null in the first pass, whose result is discarded after a cycle, or after equal keys in a Set or Map. */
+    private final @Nullable KeyIdentity keyIdentity;
 
-    TreeDecoder(ValueReader reader) {
+    private boolean hasEqualKeys;
+    private boolean isCyclic;
+    /** The buffer of the typed array that was read last. */
+    private byte @Nullable [] lastBuffer;
+
+    /** {@code expandedBytes} is 0 until the value has ended. */
+    private record ReferenceTarget(@Nullable Object value, long expandedBytes, byte @Nullable [] buffer) {}
+
+    TreeDecoder(ValueReader reader, @Nullable KeyIdentity keyIdentity) {
         this.reader = reader;
+        this.keyIdentity = keyIdentity;
         startPosition = reader.getPosition();
+    }
+
+    static @Nullable Object decodeNext(ValueReader reader) {
+        TreeDecoder decoder = new TreeDecoder(reader, null);
+        Object value = decoder.readValue(0);
+        if (!decoder.hasEqualKeys && !decoder.isCyclic) {
+            return value;
+        }
+        reader.rewind(decoder.startPosition);
+        return new TreeDecoder(reader, new KeyIdentity()).readValue(0);
+    }
+
+    boolean isCyclic() {
+        return isCyclic;
     }
 
     @Nullable
@@ -41,27 +67,56 @@ final class TreeDecoder {
             case NUMBER -> narrowNumber(reader.readDouble());
             case BIGINT -> reader.readBigInteger();
             case STRING -> reader.readString();
-            case BYTES -> reader.readBytes();
+            case BYTES, TYPED_ARRAY -> readBinary(depth + 1);
             case DATE -> {
                 double epochMs = reader.readDate();
                 yield Double.isNaN(epochMs) ? null : Instant.ofEpochMilli((long) epochMs);
             }
-            case ARRAY -> readElements(reader.beginArray(), new ArrayList<>(), depth + 1);
-            case SET -> readElements(reader.beginSet(), new LinkedHashSet<>(), depth + 1);
-            case MAP -> readMap(depth + 1);
-            case OBJECT -> readObject(depth + 1);
+            case ARRAY -> readElements(beginContainer(new ArrayList<>(), depth), reader.beginArray(), depth + 1);
+            case SET ->
+                readElements(
+                        beginContainer(keyIdentity == null ? new LinkedHashSet<>() : keyIdentity.createSet(), depth),
+                        reader.beginSet(),
+                        depth + 1);
+            case MAP -> readMap(depth);
+            case OBJECT ->
+                readProperties(beginContainer(new LinkedHashMap<>(), depth), reader.beginObject(), depth + 1);
+            case ERROR -> readError(depth);
             case REFERENCE -> readReference();
         };
+        if (type != ValueType.BYTES && type != ValueType.TYPED_ARRAY && type != ValueType.REFERENCE) {
+            lastBuffer = null;
+        }
         if (type.hasIdentity() && depth > 0) {
             targets.put(
-                    position, new ReferenceTarget(value, reader.getPosition() + referencedBytes - expandedPosition));
+                    position,
+                    new ReferenceTarget(value, reader.getPosition() + referencedBytes - expandedPosition, lastBuffer));
         }
         return value;
     }
 
+    private <T> T beginContainer(T container, int depth) {
+        Values.checkDepth(depth + 1, Values.MAX_DEPTH);
+        if (keyIdentity != null) {
+            targets.put(reader.getPosition(), new ReferenceTarget(container, 0, null));
+        }
+        return container;
+    }
+
     private @Nullable Object readReference() {
-        ReferenceTarget target = targets.get(reader.readReference(targets::containsKey));
-        referencedBytes += target.expandedBytes;
+        ReferenceTarget target =
+                targets.get(reader.readReference(position -> keyIdentity == null || targets.containsKey(position)));
+        lastBuffer = target == null ? null : target.buffer;
+        if (target == null) {
+            isCyclic = true;
+            return null;
+        }
+        isCyclic |= target.expandedBytes == 0;
+        if (isCyclic && keyIdentity == null) {
+            return null;
+        }
+        // Nobody traverses a cyclic value as a tree.
+        referencedBytes += isCyclic ? 0 : target.expandedBytes;
         long limit = MAX_REFERENCED_BYTES + 16L * (reader.getPosition() - startPosition);
         if (referencedBytes > limit) {
             throw new MalformedDataException("references expand to more than " + limit + " bytes");
@@ -69,27 +124,58 @@ final class TreeDecoder {
         return target.value;
     }
 
-    private Object readElements(int count, Collection<@Nullable Object> elements, int depth) {
-        Values.checkDepth(depth, Values.MAX_DEPTH);
+    /** Java has no views, so each gets a copy of its range. */
+    private Object readBinary(int depth) {
+        int tag = reader.peekTag();
+        TypedArray.Type type = tag == ValueTag.BYTES ? TypedArray.Type.UINT8 : reader.beginTypedArray();
+        byte[] content;
+        if (tag == ValueTag.VIEW) {
+            Values.checkDepth(depth, Values.MAX_DEPTH);
+            int byteOffset = reader.readVarInt();
+            long byteCount = (long) type.elementBytes * reader.readVarInt();
+            long previousReferencedBytes = referencedBytes;
+            readValue(depth);
+            type.checkRange(byteOffset, byteCount, lastBuffer == null ? -1 : lastBuffer.length);
+            referencedBytes = previousReferencedBytes + byteCount;
+            content = Arrays.copyOfRange(Objects.requireNonNull(lastBuffer), byteOffset, byteOffset + (int) byteCount);
+        } else {
+            content = tag == ValueTag.BYTES
+                    ? reader.readBytes()
+                    : reader.readContent().copyBytes();
+            lastBuffer = content;
+        }
+        return type == TypedArray.Type.UINT8 ? content : new TypedArray(type, content);
+    }
+
+    private Object readElements(Collection<@Nullable Object> elements, int count, int depth) {
         for (int index = 0; index < count; index++) {
             elements.add(readValue(depth));
         }
+        hasEqualKeys |= elements.size() < count;
         return elements;
     }
 
     private Object readMap(int depth) {
-        Values.checkDepth(depth, Values.MAX_DEPTH);
-        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
-        for (int remaining = reader.beginMap(); remaining > 0; remaining--) {
-            entries.put(readValue(depth), readValue(depth));
+        Map<@Nullable Object, @Nullable Object> entries =
+                keyIdentity == null ? new LinkedHashMap<>() : keyIdentity.createMap();
+        ValueMap map = beginContainer(new ValueMap(entries), depth);
+        int count = reader.beginMap();
+        for (int index = 0; index < count; index++) {
+            entries.put(readValue(depth + 1), readValue(depth + 1));
         }
-        return new ValueMap(entries);
+        hasEqualKeys |= entries.size() < count;
+        return map;
     }
 
-    private Object readObject(int depth) {
-        Values.checkDepth(depth, Values.MAX_DEPTH);
-        ObjectShape shape = reader.beginObject();
-        Map<String, @Nullable Object> object = LinkedHashMap.newLinkedHashMap(shape.getKeyCount());
+    private Object readError(int depth) {
+        Map<String, @Nullable Object> properties = new LinkedHashMap<>();
+        ValueError error = beginContainer(new ValueError(properties), depth);
+        properties.put("name", reader.beginError());
+        readProperties(properties, reader.readKeyBlock(), depth + 1);
+        return error;
+    }
+
+    private Object readProperties(Map<String, @Nullable Object> object, ObjectShape shape, int depth) {
         for (int index = 0; index < shape.getKeyCount(); index++) {
             object.put(shape.getKey(index), readValue(depth));
         }

@@ -139,6 +139,9 @@ public class ValueReader {
     }
 
     public byte[] readBytes() {
+        if (peekTag() == ValueTag.VIEW && readValue() instanceof byte[] content) {
+            return content;
+        }
         readTag(ValueType.BYTES);
         int start = skip(readCount());
         return Arrays.copyOfRange(array, start, position);
@@ -193,6 +196,71 @@ public class ValueReader {
         return readCount();
     }
 
+    /** Consumes the start of a {@link ValueTag#TYPED_ARRAY} or {@link ValueTag#VIEW}. */
+    TypedArray.Type beginTypedArray() {
+        readTag(ValueType.TYPED_ARRAY);
+        int ordinal = readByte();
+        if (ordinal >= TypedArray.Type.values().length) {
+            throw new MalformedDataException("unknown typed array type " + ordinal);
+        }
+        return TypedArray.Type.values()[ordinal];
+    }
+
+    /** Consumes a length and that many bytes. */
+    Slice readContent() {
+        int length = readCount();
+        return new Slice(array, skip(length), length);
+    }
+
+    /** Returns the name of the error's built-in type. {@link #readKeyBlock} must follow. */
+    String beginError() {
+        readTag(ValueType.ERROR);
+        String typeName = readString();
+        readVarInt();
+        return typeName;
+    }
+
+    ObjectShape readKeyBlock() {
+        Slice block = readContent();
+        return ObjectShape.parseKeyBlock(array, block.offset(), block.length());
+    }
+
+    /** Consumes the next value up to its nested values, and returns their number. */
+    long skipHeader() {
+        switch (peekTag()) {
+            case ValueTag.ARRAY, ValueTag.SET, ValueTag.MAP -> {
+                return (readTag() == ValueTag.MAP ? 2L : 1L) * readCount();
+            }
+            case ValueTag.OBJECT, ValueTag.NULL_PROTOTYPE_OBJECT -> {
+                return beginObject().getKeyCount();
+            }
+            case ValueTag.ERROR -> {
+                beginError();
+                return readKeyBlock().getKeyCount();
+            }
+            case ValueTag.VIEW -> {
+                beginTypedArray();
+                readVarInt();
+                readVarInt();
+                return 1;
+            }
+            case ValueTag.TYPED_ARRAY -> {
+                beginTypedArray();
+                skip(readCount());
+            }
+            case ValueTag.REFERENCE, ValueTag.PAGE_REFERENCE -> {
+                readTag();
+                readVarInt();
+            }
+            default -> skipValue();
+        }
+        return 0;
+    }
+
+    void rewind(int earlierPosition) {
+        position = earlierPosition;
+    }
+
     /** Returns the position of the target of a {@link ValueTag#REFERENCE}, which must satisfy {@code isTarget}. */
     public int readReference(IntPredicate isTarget) {
         int start = position;
@@ -206,7 +274,7 @@ public class ValueReader {
 
     /** Reads the next value as the Java types that {@link Values} lists. */
     public @Nullable Object readValue() {
-        return new TreeDecoder(this).readValue(0);
+        return TreeDecoder.decodeNext(this);
     }
 
     /** Consumes the remaining input, which must be one valid value within {@code maxNestingDepth}. */
@@ -252,6 +320,14 @@ public class ValueReader {
     }
 
     private int readTag() {
+        int tag = readByte();
+        for (; tag == ValueTag.ATTRIBUTE; tag = readByte()) {
+            skip(readCount());
+        }
+        return tag;
+    }
+
+    private int readByte() {
         if (position >= limit) {
             throw new MalformedDataException("value is truncated");
         }
@@ -270,10 +346,10 @@ public class ValueReader {
         return Double.longBitsToDouble(LittleEndian.getLong(array, skip(Double.BYTES)));
     }
 
-    private int readVarInt() {
+    int readVarInt() {
         long value = 0;
         for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-            int next = readTag();
+            int next = readByte();
             value |= (long) (next & 0x7f) << shift;
             if (next < 0x80 && value <= Integer.MAX_VALUE) {
                 return (int) value;

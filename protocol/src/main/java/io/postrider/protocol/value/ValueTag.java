@@ -33,13 +33,25 @@ public final class ValueTag {
     public static final int NULL_PROTOTYPE_OBJECT = 15;
     /** A missing element of a sparse array. Elsewhere it means {@link #UNDEFINED}. */
     public static final int HOLE = 16;
-    /**
-     * The distance in bytes from this tag back to the tag of a value that has already ended, so a cycle has no encoding.
-     * That tag is one from {@link #BYTES} to {@link #NULL_PROTOTYPE_OBJECT}.
-     */
+    /** The distance in bytes from this tag back to the tag of an object. In a cycle, that object has not ended. */
     public static final int REFERENCE = 17;
     /** A length, an annotation of that length, then a value. See {@link AnnotatedValue}. */
     public static final int ANNOTATED = 18;
+    /** The ordinal of a {@link TypedArray.Type}, a length in bytes, then the content. */
+    public static final int TYPED_ARRAY = 19;
+    /** The ordinal of a {@link TypedArray.Type}, a byte offset, an element count, then the value whose buffer it shares. */
+    public static final int VIEW = 20;
+    /** The name of a built-in error type, a bit mask of the keys that are not enumerable, then as for {@link #OBJECT}. */
+    public static final int ERROR = 21;
+    /** Starts a page of a {@link PagedBriefcase}. It is not a value. */
+    public static final int PAGE = 22;
+    /** The id of an object's first page. Valid only in a page. */
+    public static final int PAGE_REFERENCE = 23;
+    /**
+     * A length and an attribute of that length, which applies to the next value of a JavaScript briefcase: its integrity
+     * level, its class, or the constant that it is. {@link ValueReader} skips it.
+     */
+    public static final int ATTRIBUTE = 24;
     /** The tags from this one to 255 are the integers 0 to 127. */
     public static final int SMALL_INTEGER = 128;
 

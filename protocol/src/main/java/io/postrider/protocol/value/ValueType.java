@@ -15,7 +15,9 @@ public enum ValueType {
     SET,
     MAP,
     OBJECT,
-    /** A second occurrence of an object in a JavaScript briefcase. */
+    TYPED_ARRAY,
+    ERROR,
+    /** A second occurrence of an object in a JavaScript briefcase or a cyclic value. */
     REFERENCE;
 
     static ValueType fromTag(int tag) {
@@ -31,6 +33,8 @@ public enum ValueType {
             case ValueTag.SET -> SET;
             case ValueTag.MAP -> MAP;
             case ValueTag.OBJECT, ValueTag.NULL_PROTOTYPE_OBJECT -> OBJECT;
+            case ValueTag.TYPED_ARRAY, ValueTag.VIEW -> TYPED_ARRAY;
+            case ValueTag.ERROR -> ERROR;
             case ValueTag.REFERENCE -> REFERENCE;
             default -> {
                 if (tag < ValueTag.SMALL_INTEGER) {

@@ -9,8 +9,8 @@ final class ValueValidator {
 
     /** The positions of the values with identity, in ascending order. */
     private final IntArrayList startPositions = new IntArrayList();
-    /** The positions of those that have not ended. */
-    private final IntArrayList openPositions = new IntArrayList();
+    /** For each of those, the size of its buffer, or -1 if a view cannot refer to it. */
+    private final IntArrayList bufferSizes = new IntArrayList();
 
     private int maxDepth;
 
@@ -21,22 +21,27 @@ final class ValueValidator {
     void validateNext(int maxNestingDepth) {
         maxDepth = Math.min(maxNestingDepth, Values.MAX_DEPTH);
         startPositions.clear();
-        openPositions.clear();
+        bufferSizes.clear();
         validateValue(0);
     }
 
-    private void validateValue(int depth) {
+    /** Returns the size of the value's buffer, or -1 if it has none. */
+    private int validateValue(int depth) {
         ValueType type = reader.peekType();
+        int index = startPositions.size();
         if (type.hasIdentity()) {
             startPositions.add(reader.getPosition());
-            openPositions.add(reader.getPosition());
+            bufferSizes.add(-1);
         }
         switch (type) {
-            case ARRAY -> validateElements(reader.beginArray(), depth + 1);
-            case SET -> validateElements(reader.beginSet(), depth + 1);
-            case MAP -> validateElements(2L * reader.beginMap(), depth + 1);
-            case OBJECT -> validateElements(reader.beginObject().getKeyCount(), depth + 1);
-            case REFERENCE -> reader.readReference(this::isReferenceTarget);
+            case ARRAY, SET, MAP, OBJECT, ERROR -> validateElements(reader.skipHeader(), depth + 1);
+            case BYTES, TYPED_ARRAY -> {
+                bufferSizes.set(index, validateBinary(depth));
+                return bufferSizes.getInt(index);
+            }
+            case REFERENCE -> {
+                return bufferSizes.getInt(findTarget(reader.readReference(position -> findTarget(position) >= 0)));
+            }
             case BIGINT -> reader.readBigInteger();
             default -> {
                 if (reader.peekTag() == ValueTag.UTF16) {
@@ -46,14 +51,31 @@ final class ValueValidator {
                 }
             }
         }
-        if (type.hasIdentity()) {
-            openPositions.popInt();
-        }
+        return -1;
     }
 
-    private boolean isReferenceTarget(int position) {
-        return Arrays.binarySearch(startPositions.elements(), 0, startPositions.size(), position) >= 0
-                && !openPositions.contains(position);
+    private int validateBinary(int depth) {
+        int tag = reader.peekTag();
+        if (tag == ValueTag.BYTES) {
+            int start = reader.skipContent();
+            return reader.getPosition() - start;
+        }
+        TypedArray.Type type = reader.beginTypedArray();
+        if (tag == ValueTag.TYPED_ARRAY) {
+            int byteCount = reader.readContent().length();
+            type.checkRange(0, byteCount, byteCount);
+            return byteCount;
+        }
+        Values.checkDepth(depth + 1, Values.MAX_DEPTH);
+        int byteOffset = reader.readVarInt();
+        long byteCount = (long) type.elementBytes * reader.readVarInt();
+        int bufferSize = validateValue(depth + 1);
+        type.checkRange(byteOffset, byteCount, bufferSize);
+        return bufferSize;
+    }
+
+    private int findTarget(int position) {
+        return Arrays.binarySearch(startPositions.elements(), 0, startPositions.size(), position);
     }
 
     private void validateElements(long count, int depth) {

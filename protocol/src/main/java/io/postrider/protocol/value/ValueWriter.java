@@ -7,6 +7,8 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,16 @@ public class ValueWriter {
     private static final int MIN_BULK_STRING_LENGTH = 4096;
 
     private final ByteWriter output;
+    /** The positions of the containers that are written. Only a second pass over a cyclic value records them. */
+    private @Nullable IdentityHashMap<Object, Integer> positions;
+
+    private static final class TooDeepException extends IllegalArgumentException {
+        private static final long serialVersionUID = 1;
+
+        TooDeepException() {
+            super("the nesting depth of the value exceeds " + Values.MAX_DEPTH);
+        }
+    }
 
     public ValueWriter() {
         this(new ByteWriter());
@@ -149,11 +161,32 @@ public class ValueWriter {
     /**
      * Writes any of the Java types that {@link Values} lists.
      *
-     * @throws IllegalArgumentException for any other type, and for a cycle
+     * @throws IllegalArgumentException for any other type
      */
     public ValueWriter writeValue(@Nullable Object value) {
-        writeNested(value, 0);
+        int start = output.getSize();
+        try {
+            writeNested(value, 0);
+        } catch (TooDeepException _) {
+            output.truncate(start);
+            writeGraph(value);
+        }
         return this;
+    }
+
+    /** Writes each repeated container as a reference. */
+    ValueWriter writeGraph(@Nullable Object value) {
+        positions = new IdentityHashMap<>();
+        try {
+            writeNested(value, 0);
+        } finally {
+            positions = null;
+        }
+        return this;
+    }
+
+    void writeReference(int targetPosition) {
+        writeHeader(ValueTag.REFERENCE, output.getSize() - targetPosition);
     }
 
     private void writeNested(@Nullable Object value, int depth) {
@@ -166,6 +199,8 @@ public class ValueWriter {
             case Number number -> writeDouble(number.doubleValue());
             case Boolean bool -> writeBoolean(bool);
             case byte[] bytes -> writeBytes(bytes);
+            case TypedArray array ->
+                writeHeader(ValueTag.TYPED_ARRAY, array.type().ordinal()).output.writeBytes(array.content());
             case Instant instant -> writeDate((double) instant.toEpochMilli());
             default -> writeContainer(value, depth + 1);
         }
@@ -173,9 +208,15 @@ public class ValueWriter {
 
     private void writeContainer(Object value, int depth) {
         if (depth > Values.MAX_DEPTH) {
-            throw new IllegalArgumentException("value is cyclic or its nesting depth exceeds " + Values.MAX_DEPTH);
+            throw new TooDeepException();
+        }
+        Integer position = positions == null ? null : positions.putIfAbsent(value, output.getSize());
+        if (position != null) {
+            writeReference(position);
+            return;
         }
         switch (value) {
+            case ValueError error -> writeError(new LinkedHashMap<>(error.properties()), depth);
             case Map<?, ?> object -> {
                 beginObject(createShape(object));
                 object.values().forEach(element -> writeNested(element, depth));
@@ -195,6 +236,23 @@ public class ValueWriter {
                 throw new IllegalArgumentException(
                         "cannot encode a value of class " + value.getClass().getTypeName());
         }
+    }
+
+    private void writeError(Map<String, @Nullable Object> properties, int depth) {
+        String typeName = properties.get("name") instanceof String name && ValueError.BUILT_IN_NAMES.contains(name)
+                ? name
+                : "Error";
+        properties.remove("name", typeName);
+        ObjectShape shape = createShape(properties);
+        int hiddenKeyMask = 0;
+        for (int index = 0; index < Math.min(shape.getKeyCount(), Integer.SIZE - 1); index++) {
+            hiddenKeyMask |= ValueError.HIDDEN_KEYS.contains(shape.getKey(index)) ? 1 << index : 0;
+        }
+        output.writeByte(ValueTag.ERROR);
+        writeString(typeName);
+        output.writeVarInt(hiddenKeyMask);
+        output.writeBytes(shape.getKeyBlock());
+        properties.values().forEach(property -> writeNested(property, depth));
     }
 
     protected static ObjectShape createShape(Map<?, ?> object) {

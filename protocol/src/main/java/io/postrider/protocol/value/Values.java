@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>array, Set: List, Set
  *   <li>plain object: Map with String keys
  *   <li>Map: {@link ValueMap}
+ *   <li>other typed arrays, DataView, ArrayBuffer: {@link TypedArray}
+ *   <li>errors: {@link ValueError}
  * </ul>
+ *
+ * <p>A cyclic value becomes cyclic collections. In such a value, and in one with distinct but equal objects in a Set or
+ * among the keys of a Map, every Set and Map compares objects by identity.
  */
 public final class Values {
     /** The nesting depth that no codec exceeds, whatever the cluster's {@code maxNestingDepth}. */
@@ -32,7 +37,7 @@ public final class Values {
 
     private Values() {}
 
-    /** Throws {@link IllegalArgumentException} for an unsupported type or a cycle. */
+    /** Throws {@link IllegalArgumentException} for an unsupported type. */
     public static byte[] encode(@Nullable Object value) {
         return new ValueWriter().writeValue(value).toByteArray();
     }
@@ -71,7 +76,11 @@ public final class Values {
         if (briefcase instanceof BriefcaseChange.Whole whole) {
             return AnnotatedValue.parse(whole.value()).value();
         }
-        Map<String, byte[]> fields = collectFields((BriefcaseChange.Patch) briefcase);
+        BriefcaseChange.Patch patch = (BriefcaseChange.Patch) briefcase;
+        Map<String, byte[]> fields = collectFields(patch);
+        if (PagedBriefcase.isPaged(patch)) {
+            return PagedBriefcase.joinPages(fields);
+        }
         ValueWriter writer =
                 new ValueWriter().beginObject(ObjectShape.of(fields.keySet().toArray(String[]::new)));
         for (byte[] stored : fields.values()) {
@@ -108,9 +117,17 @@ public final class Values {
             return first != null
                     && second != null
                     && first.length == second.length
+                    && !isCyclic(first)
+                    && !isCyclic(second)
                     && Objects.equals(decode(first), decode(second));
         } catch (MalformedDataException _) {
             return false;
         }
+    }
+
+    private static boolean isCyclic(byte[] value) {
+        TreeDecoder decoder = new TreeDecoder(new ValueReader().reset(value), null);
+        decoder.readValue(0);
+        return decoder.isCyclic();
     }
 }

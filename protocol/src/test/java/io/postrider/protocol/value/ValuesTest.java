@@ -30,6 +30,13 @@ class ValuesTest {
             {"$set":[1]}                       | 0c0181
             {"$map":[[1,2]]}                   | 0d018182
             {"$object":{"$set":1}}             | 0e0607042473657481
+            {"$set":[{},{}]}                   | 0c020e000e00
+            {"$map":[[[],1],[[],2]]}           | 0d020b00810b0082
+            {"$Int16Array":[-2,1]}             | 130504feff0100
+            {"$Float32Array":[0.5]}            | 130a040000003f
+            {"$error":{"name":"URIError","message":""}} | 1507085552494572726f72010907076d6573736167650700
+            [{"$set":[{"$ref":0},{"$ref":1}]}] | 0b010c0211041104
+            {"$ref":"#"}                       | 0e06070424726566070123
             """)
     void formatVersion1IsStable(String json, String hex) {
         assertThat(HexFormat.of().formatHex(JsonValues.parseJson(json))).isEqualTo(hex);
@@ -38,7 +45,20 @@ class ValuesTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"", "12", "0400", "8080", "0601", "080100", "0bffffffff0f", "0e018080", "0b011102", "0b02801101"
+            strings = {
+                "",
+                "12",
+                "0400",
+                "8080",
+                "0601",
+                "080100",
+                "0bffffffff0f",
+                "0e018080",
+                "0b011101",
+                "130b0100",
+                "1402000209010a",
+                "1402000080",
+                "0b02801101"
             })
     void malformedValuesAreRefused(String hex) {
         assertThatThrownBy(() -> Values.decode(parseHex(hex))).isInstanceOf(MalformedDataException.class);
@@ -47,7 +67,15 @@ class ValuesTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"", "{} {}", "{\"$bytes\":1}", "{\"$date\":\"today\"}", "{\"$map\":[[1]]}", "{\"$bigint\":\"x\"}"
+            strings = {
+                "",
+                "{} {}",
+                "{\"$bytes\":1}",
+                "{\"$date\":\"today\"}",
+                "{\"$map\":[[1]]}",
+                "{\"$bigint\":\"x\"}",
+                "{\"$ref\":0}",
+                "{\"$Int8Array\":[128]}"
             })
     void invalidJsonIsRefused(String json) {
         assertThatIllegalArgumentException()
@@ -72,6 +100,21 @@ class ValuesTest {
     void bareNonFiniteNumbersAreAccepted() {
         assertThat(Values.decode(JsonValues.parseJson("[NaN, -Infinity]")))
                 .isEqualTo(List.of(Double.NaN, Double.NEGATIVE_INFINITY));
+    }
+
+    @Test
+    void cyclesAndEqualKeysSurviveJavaCollections() {
+        for (String hex : List.of("0b010c0211041104", "0c020e000e00", "0d020b00810b0082")) {
+            assertThat(HexFormat.of().formatHex(Values.encode(Values.decode(parseHex(hex)))))
+                    .isEqualTo(hex);
+        }
+    }
+
+    @Test
+    void viewsAndAttributesDecodeAsTheirContent() {
+        Slice value = parseHex("180201030b020903010203140201021109");
+        Values.validate(value, 1);
+        assertThat(JsonValues.toJson(value).toString()).isEqualTo("[{\"$bytes\":\"AQID\"},{\"$bytes\":\"AgM=\"}]");
     }
 
     @Test

@@ -1,0 +1,149 @@
+package io.postrider.protocol.value;
+
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stored form of a large JavaScript briefcase: a patch whose keys are decimal page ids. An object that is large, or
+ * that has several referrers, is a linked list of pages, and occurs in other pages as a {@link ValueTag#PAGE_REFERENCE}.
+ * Page 0 holds the briefcase's value. A page has these fields, which are variable-length integers unless noted:
+ *
+ * <ol>
+ *   <li>{@link ValueTag#PAGE}, and the int32 id of the next page or 0
+ *   <li>a count, and the id of each page reference in the entries
+ *   <li>the number of entries
+ *   <li>the length of the header, which only a first page has: a tag, the nesting depth and the object's attributes
+ *   <li>the entries: elements, keys that alternate with values, the bytes of an {@code ArrayBuffer} ({@link
+ *       ValueTag#TYPED_ARRAY}), or one complete value ({@link ValueTag#NULL})
+ * </ol>
+ */
+public final class PagedBriefcase {
+    private final Map<String, byte[]> pages;
+    private final ByteWriter output = new ByteWriter();
+    private final ValueReader reader = new ValueReader();
+    private final Map<Integer, Integer> positionsByPageId = new HashMap<>();
+    /** The ranges that remain to be copied. A chain of references can be longer than the stack allows. */
+    private final ArrayDeque<Slice> pendingRanges = new ArrayDeque<>();
+
+    private record Page(int nextId, int entryCount, Slice header, Slice entries) {}
+
+    private PagedBriefcase(Map<String, byte[]> pages) {
+        this.pages = pages;
+    }
+
+    /** Returns whether the keys of a complete briefcase are pages, and not the top-level keys of an object. */
+    public static boolean isPaged(BriefcaseChange.Patch briefcase) {
+        byte[] value =
+                briefcase.keys().isEmpty() ? null : briefcase.keys().getFirst().value();
+        return value != null && value.length > 0 && value[0] == ValueTag.PAGE;
+    }
+
+    /** Returns the briefcase as one value. */
+    static byte[] joinPages(Map<String, byte[]> pages) {
+        PagedBriefcase briefcase = new PagedBriefcase(pages);
+        briefcase.pendingRanges.push(briefcase.readPage(0).entries);
+        while (!briefcase.pendingRanges.isEmpty()) {
+            briefcase.copyRange(briefcase.pendingRanges.pop());
+        }
+        return briefcase.output.toByteArray();
+    }
+
+    private Page readPage(int id) {
+        byte[] bytes = pages.get(Integer.toString(id));
+        if (bytes == null) {
+            throw new MalformedDataException("briefcase has no page " + id);
+        }
+        ByteReader page = new ByteReader(bytes);
+        page.readByte();
+        int nextId = page.readInt();
+        for (int count = page.readCount(); count > 0; count--) {
+            page.readVarInt();
+        }
+        return new Page(nextId, page.readVarInt(), page.readSlice(), page.readRemaining());
+    }
+
+    /** Copies {@code range} up to its first page reference. */
+    private void copyRange(Slice range) {
+        reader.reset(range);
+        while (reader.hasRemaining() && reader.peekTag() != ValueTag.PAGE_REFERENCE) {
+            reader.skipHeader();
+        }
+        ByteReader rest = new ByteReader(range);
+        int byteCount = reader.getPosition() - range.offset();
+        output.writeRaw(range.array(), rest.skip(byteCount), byteCount);
+        if (rest.hasRemaining()) {
+            rest.readByte();
+            int id = rest.readVarInt();
+            pendingRanges.push(rest.readRemaining());
+            writeObject(id);
+        }
+    }
+
+    private void writeObject(int id) {
+        Integer position = positionsByPageId.get(id);
+        if (position != null) {
+            new ValueWriter(output).writeReference(position);
+            return;
+        }
+        List<Page> chain = new ArrayList<>(List.of(readPage(id)));
+        while (chain.getLast().nextId != 0) {
+            chain.add(readPage(chain.getLast().nextId));
+        }
+        ByteReader header = new ByteReader(chain.getFirst().header);
+        int tag = header.readByte();
+        header.readVarInt();
+        output.writeRaw(header.getArray(), header.getPosition(), header.getRemaining());
+        positionsByPageId.put(id, output.getSize());
+        switch (tag) {
+            case ValueTag.NULL -> {
+                Slice value = chain.getFirst().entries;
+                // A reference points past the attributes.
+                reader.reset(value).peekTag();
+                positionsByPageId.put(id, output.getSize() + reader.getPosition() - value.offset());
+                pendingRanges.push(value);
+            }
+            case ValueTag.TYPED_ARRAY -> {
+                output.writeByte(tag);
+                output.writeByte(TypedArray.Type.ARRAY_BUFFER.ordinal());
+                output.writeVarInt(
+                        chain.stream().mapToInt(page -> page.entries.length()).sum());
+                chain.forEach(
+                        page -> output.writeRaw(page.entries.array(), page.entries.offset(), page.entries.length()));
+            }
+            case ValueTag.OBJECT, ValueTag.NULL_PROTOTYPE_OBJECT -> writeProperties(tag, chain);
+            default -> {
+                output.writeByte(tag);
+                output.writeVarInt(chain.stream().mapToInt(Page::entryCount).sum());
+                chain.reversed().forEach(page -> pendingRanges.push(page.entries));
+            }
+        }
+    }
+
+    private void writeProperties(int tag, List<Page> chain) {
+        ByteWriter keyBlock = new ByteWriter();
+        List<Slice> values = new ArrayList<>();
+        for (Page page : chain) {
+            for (reader.reset(page.entries); reader.hasRemaining(); ) {
+                int keyStart = reader.getPosition();
+                reader.skipHeader();
+                int valueStart = reader.getPosition();
+                keyBlock.writeRaw(reader.getArray(), keyStart, valueStart - keyStart);
+                for (long remainingCount = 1; remainingCount > 0; remainingCount--) {
+                    remainingCount += reader.skipHeader();
+                }
+                values.add(new Slice(reader.getArray(), valueStart, reader.getPosition() - valueStart));
+            }
+        }
+        output.writeByte(tag);
+        output.writeSlice(keyBlock.toSlice());
+        values.reversed().forEach(pendingRanges::push);
+    }
+}

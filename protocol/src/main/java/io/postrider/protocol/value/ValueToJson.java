@@ -1,0 +1,95 @@
+package io.postrider.protocol.value;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.postrider.protocol.codec.Slice;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts one encoded value to the forms of {@link JsonValues}. */
+final class ValueToJson {
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    /** The number of each container of a cyclic value. */
+    private @Nullable IdentityHashMap<Object, Integer> containerIndexes;
+
+    JsonNode decode(Slice encoded) {
+        ValueReader reader = new ValueReader().reset(encoded);
+        TreeDecoder decoder = new TreeDecoder(reader, new KeyIdentity());
+        Object value = decoder.readValue(0);
+        reader.requireEnd();
+        containerIndexes = decoder.isCyclic() ? new IdentityHashMap<>() : null;
+        return convertValue(value);
+    }
+
+    private JsonNode convertValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> NODES.nullNode();
+            case Boolean bool -> NODES.booleanNode(bool);
+            case String string -> NODES.textNode(string);
+            case Integer number -> NODES.numberNode(number);
+            case Long number -> NODES.numberNode(number);
+            case Double number when Double.isFinite(number) -> NODES.numberNode(number);
+            case Double number -> NODES.objectNode().put("$number", number.toString());
+            case BigInteger integer -> NODES.objectNode().put("$bigint", integer.toString());
+            case byte[] bytes ->
+                NODES.objectNode().put("$bytes", Base64.getEncoder().encodeToString(bytes));
+            case Instant instant -> NODES.objectNode().put("$date", instant.toString());
+            case TypedArray array ->
+                NODES.objectNode()
+                        .set(
+                                "$" + array.type().className,
+                                convertElements(IntStream.range(0, array.getLength())
+                                        .mapToObj(array::getElement)
+                                        .toList()));
+            default -> {
+                Integer index =
+                        containerIndexes == null ? null : containerIndexes.putIfAbsent(value, containerIndexes.size());
+                yield index == null
+                        ? convertContainer(value)
+                        : NODES.objectNode().put("$ref", index);
+            }
+        };
+    }
+
+    private JsonNode convertContainer(Object value) {
+        return switch (value) {
+            case ValueError error -> NODES.objectNode().set("$error", convertProperties(error.properties()));
+            case List<?> elements -> convertElements(elements);
+            case Set<?> elements -> NODES.objectNode().set("$set", convertElements(elements));
+            case ValueMap map -> {
+                ArrayNode pairs = NODES.arrayNode();
+                map.entries()
+                        .forEach((key, element) ->
+                                pairs.addArray().add(convertValue(key)).add(convertValue(element)));
+                yield NODES.objectNode().set("$map", pairs);
+            }
+            default -> {
+                ObjectNode object = convertProperties((Map<?, ?>) value);
+                yield JsonValues.hasTypeKey(object) ? NODES.objectNode().set("$object", object) : object;
+            }
+        };
+    }
+
+    private ObjectNode convertProperties(Map<?, ?> properties) {
+        ObjectNode object = NODES.objectNode();
+        properties.forEach((key, element) -> object.set((String) key, convertValue(element)));
+        return object;
+    }
+
+    private JsonNode convertElements(Collection<?> elements) {
+        ArrayNode array = NODES.arrayNode(elements.size());
+        elements.forEach(element -> array.add(convertValue(element)));
+        return array;
+    }
+}
