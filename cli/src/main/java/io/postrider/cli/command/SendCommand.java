@@ -1,5 +1,8 @@
 package io.postrider.cli.command;
 
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
 import io.postrider.cli.io.ProgressBar;
@@ -41,10 +44,22 @@ public final class SendCommand implements Callable<Integer> {
     @Option(names = "--site", paramLabel = "SITE", description = "The site to which planMoves attributes the messages.")
     private String site = "";
 
+    @Option(
+            names = "--resume",
+            description = "Skip as many messages as the mailbox has saved from --sender, whose name must be used for this input only.")
+    private boolean resumes;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
     private volatile long acknowledgedSequence;
 
     @Override
     public Integer call() throws IOException {
+        if (resumes && senderName == null) {
+            throw new ParameterException(spec.commandLine(), "--resume requires --sender");
+        }
         try (connection) {
             ProgressBar progressBar = new ProgressBar(connection.getOutput(), "send");
             Sender sender = progressBar.awaitResult(connection
@@ -56,9 +71,12 @@ public final class SendCommand implements Callable<Integer> {
             acknowledgedSequence = initialSequence;
             Channel channel = sender.getChannel(mailbox);
             channel.setListener(sequence -> acknowledgedSequence = sequence);
+            Thread signalHook = new Thread(() -> connection.getOutput().err().println("postrider: interrupted; " + (acknowledgedSequence - initialSequence)
+ + " messages were sent and acknowledged, and later ones may also have been saved"));
+            Runtime.getRuntime().addShutdownHook(signalHook);
             String failure;
             try {
-                failure = sendLines(channel);
+                failure = sendLines(channel, resumes ? initialSequence : 0);
                 progressBar.awaitResult(sender.close());
             } catch (PostriderException exception) {
                 // Closing settles the buffered messages, so that the reported count is final.
@@ -68,6 +86,8 @@ public final class SendCommand implements Callable<Integer> {
                 boolean isInDoubt = !isSettled || exception.getOutcome() == PostriderException.Outcome.UNKNOWN;
                 failure = exception.getMessage()
                         + (isInDoubt ? "; unacknowledged messages may also have been saved" : "");
+            } finally {
+                Runtime.getRuntime().removeShutdownHook(signalHook);
             }
             if (failure != null) {
                 throw new IllegalStateException(Output.escapeControlCharacters(failure) + "; "
@@ -77,24 +97,32 @@ public final class SendCommand implements Callable<Integer> {
         }
     }
 
-    /** Returns null at the end of the input, or the description of the first bad line. */
-    private @Nullable String sendLines(Channel channel) throws IOException {
+    /** Returns null at the end of the input, or the reason for stopping. */
+    private @Nullable String sendLines(Channel channel, long skipCount) throws IOException {
         Utf8LineReader reader = new Utf8LineReader(
                 System.in,
                 MAX_LINE_EXPANSION * connection.getClient().getLimits().maxMessageBytes());
+        long messageCount = 0;
         try {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                if (!line.isBlank()) {
+                if (!line.isBlank() && ++messageCount > skipCount) {
                     byte[] body = JsonValues.parseJson(line);
                     channel.send(body, 0, body.length);
                 }
+            }
+            if (messageCount < skipCount) {
+                return "sender '" + senderName + "' has saved " + skipCount + " messages, but the input has only " + messageCount;
+            }
+            if (skipCount > 0) {
+                connection.getOutput().err().println("Skipped " + skipCount + " messages that were already saved.");
             }
             return null;
         } catch (IllegalArgumentException | PostriderException exception) {
             if (exception instanceof PostriderException refusal && refusal.getCode() != ErrorCode.LIMIT_EXCEEDED) {
                 throw refusal;
             }
-            return "line " + reader.getLineNumber() + ": " + exception.getMessage();
+            boolean isIncomplete = String.valueOf(exception.getMessage()).contains("end-of-input");
+            return "line " + reader.getLineNumber() + ": " + exception.getMessage() + (isIncomplete ? "; expected one complete JSON value per line" : "");
         }
     }
 }

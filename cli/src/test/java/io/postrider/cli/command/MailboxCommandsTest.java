@@ -61,6 +61,17 @@ class MailboxCommandsTest {
     }
 
     @Test
+    void sendResumesAnInterruptedInputWithoutRepeats() {
+        String[] command = {"send", "inbox", "--sender", "loader", "--resume", cluster.getOption()};
+        assertThat(runWithInput("1\n\n2\n[\n", command).requireFailure()).contains("one complete JSON value per line", "2 messages");
+        runWithInput("1\n\n2\n3\n", command).requireSuccess();
+        runWithInput("1\n\n2\n3\n", command).requireSuccess();
+        assertThat(runWithInput("1\n", command).requireFailure()).contains("has saved 3 messages, but the input has only 1");
+        assertThat(runWithInput("4", "send", "inbox", "--resume", cluster.getOption()).err()).contains("requires --sender");
+        assertThat(readBodies()).containsExactly(1, 2, 3);
+    }
+
+    @Test
     void sendReportsLimitsByLineNumber() {
         String tooLarge = "\"" + "x".repeat(Limits.DEFAULT.maxMessageBytes()) + "\"";
         String tooDeep = "[".repeat(65) + "]".repeat(65);
