@@ -44,6 +44,7 @@ final class SingleMessageSender {
         }
         PendingMessage message = new PendingMessage(call, body);
         pendingBytes += body.length;
+        message.mayGetStaleRefusal = streams.containsKey(mailbox);
         getStream(mailbox).addMessage(message);
         call.setAbortHandler(message::describeAbort);
         call.setStep(message);
@@ -85,6 +86,9 @@ final class SingleMessageSender {
         private final byte[] body;
         private @Nullable Stream stream;
         private boolean ended;
+
+        /** Whether the channel is older than the call, so that its refusal may describe an earlier mailbox or controller. */
+        private boolean mayGetStaleRefusal;
 
         PendingMessage(Call<Void> call, byte[] body) {
             this.call = call;
@@ -161,7 +165,9 @@ final class SingleMessageSender {
         @Override
         public void onFailed(Failure failure, boolean inDoubt) {
             for (PendingMessage message : closeStream()) {
-                if (failure.code() == ErrorCode.SENDER_EXPIRED && !inDoubt) {
+                boolean isStale = message.mayGetStaleRefusal && (failure.code() == ErrorCode.MAILBOX_NOT_FOUND || failure.code() == ErrorCode.VETOED);
+                if ((isStale || failure.code() == ErrorCode.SENDER_EXPIRED) && !inDoubt) {
+                    message.mayGetStaleRefusal = false;
                     getStream(channel.getName()).addMessage(message);
                 } else {
                     message.call.fail(new PostriderException(failure, inDoubt));

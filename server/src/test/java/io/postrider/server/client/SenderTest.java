@@ -1,5 +1,8 @@
 package io.postrider.server.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import io.postrider.protocol.client.Selector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.client.PostriderClient;
@@ -175,5 +178,30 @@ class SenderTest extends ClientFixture {
                 ErrorCode.INVALID_ARGUMENT, () -> sender.getChannel(mailbox).send(new byte[0], 0, 0));
         sender.flush().join();
         assertThat(sender.getLastSequence(mailbox).join()).isEqualTo(2);
+    }
+
+    @Test
+    void sendMessageAfterARecreationDoesNotShareTheRefusalOfAnEarlierCall() {
+        try (PostriderClient device = connectClient()) {
+            Thread testThread = Thread.currentThread();
+            for (String name : createChildren(20)) {
+                CompletableFuture<Void> paused = new CompletableFuture<>();
+                CompletableFuture<Void> resumed = new CompletableFuture<>();
+                var _ = device.sendMessage(name, "first");
+                // Blocks the device's event loop while its channel opens.
+                var _ = device.describeMailbox("absent").thenRun(() -> {
+                    paused.complete(null);
+                    if (Thread.currentThread() != testThread) {
+                        resumed.completeOnTimeout(null, 1, TimeUnit.MINUTES).join();
+                    }
+                });
+                paused.join();
+                client.deleteMailbox(Selector.of(name), true).join();
+                createMailbox(name);
+                CompletableFuture<Void> second = device.sendMessage(name, "second");
+                resumed.complete(null);
+                assertThat(second).succeedsWithin(1, TimeUnit.MINUTES);
+            }
+        }
     }
 }
