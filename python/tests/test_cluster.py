@@ -1,12 +1,16 @@
 """Tests against a real cluster. PythonClientTest starts it, creates the mailboxes and injects the faults."""
 
+import json
+import os
 import select
 import subprocess
 import sys
 import time
 import unittest
+from pathlib import Path
 
 import postrider
+from proxy import Proxy
 from test_values import SAMPLE_VALUES
 
 
@@ -24,6 +28,7 @@ class ClientTestCase(unittest.TestCase):
     def setUp(self) -> None:
         self.client = postrider.connect()
         self.addCleanup(self.client.close)
+        self.token = json.loads(Path(os.environ["POSTRIDER_CLUSTER"]).read_bytes())["token"]
 
 
 class ClusterTest(ClientTestCase):
@@ -61,6 +66,25 @@ class ClusterTest(ClientTestCase):
         self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND", sender.close)
         with self.client.open_sender("mixed") as sender:
             self.assertEqual(sender.get_last_sequence("python/mixed"), 1)
+
+    def test_client_outlives_its_only_seed(self) -> None:
+        seed = Proxy(self.client.get_node_url())
+        self.client.open_sender("discovery").close()  # The node's first HTTP request starts its list of nodes.
+        with postrider.Client([seed.url], self.token, discover_nodes=True) as client:
+            with client.open_sender("discovery") as sender:
+                seed.close()
+                sender.send("python/mixed", 1)
+                sender.flush()
+                self.assertEqual(sender.get_last_sequence("python/mixed"), 1)
+
+    def test_sender_progresses_on_a_slow_uplink(self) -> None:
+        uplink = Proxy(self.client.get_node_url(), upload_bytes_per_second=125_000)
+        self.addCleanup(uplink.close)
+        with postrider.Client([uplink.url], self.token) as client, client.open_sender("slow") as sender:
+            for _ in range(400):
+                sender.send("python/mixed", "x" * 1000)
+            sender.flush()
+            self.assertEqual(sender.get_last_sequence("python/mixed"), 400)
 
     def test_failure_is_reported_once(self) -> None:
         with self.client.open_sender("recovering") as sender:

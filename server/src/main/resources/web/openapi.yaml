@@ -139,6 +139,14 @@ paths:
       parameters:
         - { name: offset, in: query, required: true, schema: { type: integer, minimum: 0 } }
       responses: *empty
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: Get the addresses of a few active nodes
+      description: Each successful response of a device endpoint also has them, in the header Postrider-Nodes.
+      responses:
+        "200": { description: "An object with addresses, each as HOST:PORT." }
+        default: { $ref: "#/components/responses/Error" }
   /v1/briefcase:
     get:
       operationId: getBriefcase

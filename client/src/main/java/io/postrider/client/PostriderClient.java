@@ -12,6 +12,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.routing.TopologyPoller;
 import io.postrider.protocol.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.FileErrors;
@@ -89,6 +90,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
             transport.close();
             throw exception;
         }
+        loop.execute(() -> TopologyPoller.startPolling(router, () -> {}));
         return client;
     }
 

@@ -165,7 +165,8 @@ final class SingleMessageSender {
         @Override
         public void onFailed(Failure failure, boolean inDoubt) {
             for (PendingMessage message : closeStream()) {
-                boolean isStale = message.mayGetStaleRefusal && (failure.code() == ErrorCode.MAILBOX_NOT_FOUND || failure.code() == ErrorCode.VETOED);
+                boolean isStale = message.mayGetStaleRefusal
+                        && (failure.code() == ErrorCode.MAILBOX_NOT_FOUND || failure.code() == ErrorCode.VETOED);
                 if ((isStale || failure.code() == ErrorCode.SENDER_EXPIRED) && !inDoubt) {
                     message.mayGetStaleRefusal = false;
                     getStream(channel.getName()).addMessage(message);

@@ -9,7 +9,6 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
@@ -28,8 +27,10 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Issues the cluster's certificate and the HTTPS certificates of its nodes. Clients do not load this class. */
 final class Certificates {
-    private static final Duration CLOCK_TOLERANCE = Duration.ofDays(7);
-    private static final Duration VALIDITY = Duration.ofDays(20 * 365);
+    // Fixed dates keep a wrong clock, here or on a device, from invalidating a certificate. RFC 5280 defines the second
+    // as no expiry.
+    private static final Instant NOT_BEFORE = Instant.EPOCH;
+    private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
 
     /** A certificate and its key in PEM format. */
     record Identity(String certificate, String privateKey) {}
@@ -81,15 +82,9 @@ final class Certificates {
 
     private static X509v3CertificateBuilder createBuilder(X500Principal issuer, X500Principal subject, KeyPair keys)
             throws GeneralSecurityException, IOException {
-        Instant now = Instant.now();
         BigInteger serialNumber = new BigInteger(1, Handshake.generateRandomBytes(16));
         return new JcaX509v3CertificateBuilder(
-                        issuer,
-                        serialNumber,
-                        Date.from(now.minus(CLOCK_TOLERANCE)),
-                        Date.from(now.plus(VALIDITY)),
-                        subject,
-                        keys.getPublic())
+                        issuer, serialNumber, Date.from(NOT_BEFORE), Date.from(NOT_AFTER), subject, keys.getPublic())
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,

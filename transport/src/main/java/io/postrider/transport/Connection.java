@@ -11,6 +11,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Role;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         }
     });
     private final Cancellable handshakeTimeout;
+    private final SilenceDetector silence;
     private final TlsRecordSizer recordSizer = new TlsRecordSizer();
     private @Nullable Channel channel;
     private @Nullable SslHandler tlsHandler;
@@ -62,6 +64,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     Connection(TransportLoop loop) {
         this.loop = loop;
         handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
+        silence = new SilenceDetector(loop, this::sendEmptyFrame, this::close);
         loop.addConnection(this);
     }
 
@@ -99,6 +102,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         handshakeTimeout.cancel();
         Sockets.setKeepalive(Objects.requireNonNull(channel), false);
         authenticatedPeer = peer;
+        if (peer.getRole() == Role.NODE) {
+            ConnectionLimit.exemptChannel(channel);
+        }
         Limits limits = loop.getTransport().getCluster().limits();
         long limit = switch (peer.getRole()) {
             case DEVICE -> limits.maxMessageBytes() + (8L << 20);
@@ -122,6 +128,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         boolean large = length >= LargeFrameQueue.MIN_FRAME_BYTES;
         if (closed || (large ? largeFrames.getRetainedBytes() : queue.getQueuedBytes()) > MAX_QUEUED_BYTES) {
             loop.getTransport().getStatistics().droppedFrames().increment();
+            // The flush lets the silence detector see the attempt.
+            requestFlush();
             return;
         }
         if (large) {
@@ -133,6 +141,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     final void flushFrames() {
+        silence.recordWrite();
         flushRequested = false;
         if (channel != null && !closed) {
             idleSweepCount = 0;
@@ -211,8 +220,16 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
             throw new MalformedDataException("frame of type " + typeCode + " before authentication");
         } else if (typeCode == FRAGMENT_TYPE) {
             fragmentDecoder.decodeFrames(Unpooled.wrappedBuffer(content.array(), content.offset(), content.length()));
-        } else {
+        } else if (typeCode == SilenceDetector.PING_TYPE) {
+            sendEmptyFrame(SilenceDetector.PONG_TYPE);
+        } else if (typeCode != SilenceDetector.PONG_TYPE) {
             deliverFrame(typeCode, content);
+        }
+    }
+
+    private void sendEmptyFrame(int typeCode) {
+        if (isAuthenticated()) {
+            sendFrame(typeCode);
         }
     }
 
@@ -228,6 +245,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
             return;
         }
         idleSweepCount = 0;
+        silence.recordRead();
         loop.getTransport().getStatistics().receivedBytes().add(input.readableBytes());
         try {
             decoder.decodeFrames(input);

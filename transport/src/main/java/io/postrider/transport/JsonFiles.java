@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.postrider.protocol.value.JsonValues;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Stores records as JSON files that carry a format version and that only their owner can read. */
 public final class JsonFiles {
@@ -33,10 +36,17 @@ public final class JsonFiles {
             }
             return MAPPER.treeToValue(tree, type);
         } catch (JsonProcessingException exception) {
-            throw new IllegalArgumentException(path + " is invalid: " + exception.getOriginalMessage(), exception);
+            throw new IllegalArgumentException(path + " is invalid: " + describeError(exception), exception);
         } catch (IOException exception) {
             throw FileErrors.createReadError(path, exception);
         }
+    }
+
+    private static String describeError(JsonProcessingException exception) {
+        Matcher property = Pattern.compile("creator property ('\\w+')").matcher(exception.getOriginalMessage());
+        return property.find()
+                ? "the field " + property.group(1) + " is missing or null"
+                : JsonValues.describeSyntaxError(exception.getOriginalMessage());
     }
 
     /** Replaces the file atomically and durably. */

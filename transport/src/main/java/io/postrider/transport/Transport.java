@@ -88,6 +88,7 @@ public final class Transport implements AutoCloseable {
         acceptor = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("acceptor", true), Sockets.createIoHandlerFactory());
         WorkBudget handshakes = new WorkBudget(ProtocolDetector.MAX_HANDSHAKE_DELAY_NS, System.nanoTime());
+        ConnectionLimit limit = ConnectionLimit.createForProcess();
         ChannelFuture result = new ServerBootstrap()
                 .group(acceptor)
                 .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
@@ -96,6 +97,9 @@ public final class Transport implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         channel.config().setAllocator(Sockets.ALLOCATOR);
                         channel.pipeline().addLast(new ProtocolDetector(Transport.this, self, http, handshakes));
+                        if (!limit.addChannel(channel)) {
+                            statistics.rejectedConnections().increment();
+                        }
                     }
                 })
                 .bind(bindAddress)

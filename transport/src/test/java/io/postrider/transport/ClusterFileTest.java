@@ -1,6 +1,7 @@
 package io.postrider.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.protocol.runtime.Role;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +45,9 @@ class ClusterFileTest {
         Files.writeString(path, text.replace("\"formatVersion\" : 1", "\"formatVersion\" : 2"));
         assertThatThrownBy(() -> ClusterFile.read(path))
                 .hasMessage(path + " has formatVersion 2; this release reads version 1");
+        Files.writeString(path, "{\"formatVersion\": 1}");
+        assertThatThrownBy(() -> ClusterFile.read(path))
+                .hasMessage(path + " is invalid: the field 'clusterId' is missing or null");
     }
 
     @Test
@@ -50,5 +56,18 @@ class ClusterFileTest {
                 .map(Addresses::formatHttpUrl)
                 .containsExactly("https://a:7400", "https://b:1", "http://[::1]:2", "http://[::1]:7400");
         assertThatThrownBy(() -> Addresses.parseAddress("a:70000", 1)).hasMessageContaining("a:70000");
+    }
+
+    @Test
+    void certificatesAreValidWhateverTheClocks() throws Exception {
+        ClusterFile file = TransportTest.generateCluster();
+        for (String certificate : List.of(
+                file.certificate(),
+                Certificates.issueHostCertificate(file, "localhost").certificate())) {
+            for (String time : List.of("1970-01-01T00:01:00Z", "2200-01-01T00:00:00Z")) {
+                assertThatCode(() -> Pem.parseCertificate(certificate).checkValidity(Date.from(Instant.parse(time))))
+                        .doesNotThrowAnyException();
+            }
+        }
     }
 }

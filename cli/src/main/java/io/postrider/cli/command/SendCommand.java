@@ -1,8 +1,5 @@
 package io.postrider.cli.command;
 
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
 import io.postrider.cli.io.ProgressBar;
@@ -20,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code postrider send}. */
 @Command(name = "send", description = "Send JSON Lines from standard input, and exit once all are acknowledged.")
@@ -46,7 +46,8 @@ public final class SendCommand implements Callable<Integer> {
 
     @Option(
             names = "--resume",
-            description = "Skip as many messages as the mailbox has saved from --sender, whose name must be used for this input only.")
+            description =
+                    "Skip as many messages as the mailbox has saved from --sender, whose name must be used for this input only.")
     private boolean resumes;
 
     @Spec
@@ -71,8 +72,11 @@ public final class SendCommand implements Callable<Integer> {
             acknowledgedSequence = initialSequence;
             Channel channel = sender.getChannel(mailbox);
             channel.setListener(sequence -> acknowledgedSequence = sequence);
-            Thread signalHook = new Thread(() -> connection.getOutput().err().println("postrider: interrupted; " + (acknowledgedSequence - initialSequence)
- + " messages were sent and acknowledged, and later ones may also have been saved"));
+            Thread signalHook = new Thread(() -> connection
+                    .getOutput()
+                    .err()
+                    .println("postrider: interrupted; " + (acknowledgedSequence - initialSequence)
+                            + " messages were sent and acknowledged, and later ones may also have been saved"));
             Runtime.getRuntime().addShutdownHook(signalHook);
             String failure;
             try {
@@ -111,7 +115,8 @@ public final class SendCommand implements Callable<Integer> {
                 }
             }
             if (messageCount < skipCount) {
-                return "sender '" + senderName + "' has saved " + skipCount + " messages, but the input has only " + messageCount;
+                return "sender '" + senderName + "' has saved " + skipCount + " messages, but the input has only "
+                        + messageCount;
             }
             if (skipCount > 0) {
                 connection.getOutput().err().println("Skipped " + skipCount + " messages that were already saved.");
@@ -122,7 +127,8 @@ public final class SendCommand implements Callable<Integer> {
                 throw refusal;
             }
             boolean isIncomplete = String.valueOf(exception.getMessage()).contains("end-of-input");
-            return "line " + reader.getLineNumber() + ": " + exception.getMessage() + (isIncomplete ? "; expected one complete JSON value per line" : "");
+            return "line " + reader.getLineNumber() + ": " + exception.getMessage()
+                    + (isIncomplete ? "; expected one complete JSON value per line" : "");
         }
     }
 }

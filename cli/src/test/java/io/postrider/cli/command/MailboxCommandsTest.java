@@ -63,11 +63,15 @@ class MailboxCommandsTest {
     @Test
     void sendResumesAnInterruptedInputWithoutRepeats() {
         String[] command = {"send", "inbox", "--sender", "loader", "--resume", cluster.getOption()};
-        assertThat(runWithInput("1\n\n2\n[\n", command).requireFailure()).contains("one complete JSON value per line", "2 messages");
+        assertThat(runWithInput("1\n\n2\n[\n", command).requireFailure())
+                .contains("one complete JSON value per line", "2 messages");
         runWithInput("1\n\n2\n3\n", command).requireSuccess();
         runWithInput("1\n\n2\n3\n", command).requireSuccess();
-        assertThat(runWithInput("1\n", command).requireFailure()).contains("has saved 3 messages, but the input has only 1");
-        assertThat(runWithInput("4", "send", "inbox", "--resume", cluster.getOption()).err()).contains("requires --sender");
+        assertThat(runWithInput("1\n", command).requireFailure())
+                .contains("has saved 3 messages, but the input has only 1");
+        assertThat(runWithInput("4", "send", "inbox", "--resume", cluster.getOption())
+                        .err())
+                .contains("requires --sender");
         assertThat(readBodies()).containsExactly(1, 2, 3);
     }
 

@@ -69,6 +69,11 @@ final class RemoteTopologySource implements TopologySource {
                 candidates.add(node.info());
             }
         }
+        for (NodeInfo node : caller.getRecentNodes()) {
+            if (node.id() != 0 && snapshot.getNode(node.id()) == null) {
+                candidates.add(node);
+            }
+        }
         Collections.shuffle(candidates, loop.getRandom());
         if (lastResponder != null && candidates.remove(lastResponder)) {
             candidates.addFirst(lastResponder);

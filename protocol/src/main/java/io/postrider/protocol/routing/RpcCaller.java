@@ -24,11 +24,13 @@ import java.util.function.Consumer;
 /** Matches responses to requests. */
 final class RpcCaller {
     private static final int MIN_RETRANSMIT_INTERVAL_MS = 1000;
+    private static final int MAX_RECENT_NODES = 8;
 
     private final EventLoop loop;
     private final Network network;
     private final Long2ObjectOpenHashMap<Exchange> exchanges = new Long2ObjectOpenHashMap<>();
     private final Set<NodeCall> nodeCalls = new LinkedHashSet<>();
+    private final LinkedHashSet<NodeInfo> recentNodes = new LinkedHashSet<>();
     private long nextCallId;
 
     RpcCaller(EventLoop loop, Network network) {
@@ -50,7 +52,16 @@ final class RpcCaller {
     }
 
     Peer getPeer(NodeInfo node, int shardId) {
+        recentNodes.addLast(node);
+        if (recentNodes.size() > MAX_RECENT_NODES) {
+            recentNodes.removeFirst();
+        }
         return network.getPeer(node, shardId);
+    }
+
+    /** Returns the nodes that were addressed last. Redirects may have named them before any topology did. */
+    Set<NodeInfo> getRecentNodes() {
+        return recentNodes;
     }
 
     Cancellable callNode(NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {

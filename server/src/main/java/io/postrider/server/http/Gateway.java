@@ -18,16 +18,22 @@ import java.util.function.Consumer;
 final class Gateway extends ClusterClient {
     private final Router router;
     private final RequestValidator validator;
+    private final NodeSample nodes;
 
     Gateway(Router router, Limits limits) {
         super(router);
         this.router = router;
         validator = new RequestValidator(limits, false);
+        nodes = new NodeSample(router);
     }
 
     /** The router may be used only inside {@link #runCall}. */
     Router getRouter() {
         return router;
+    }
+
+    NodeSample getNodes() {
+        return nodes;
     }
 
     RequestValidator getValidator() {

@@ -151,6 +151,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,
                         "default-src 'self'; img-src data:; frame-ancestors 'none'")
                 .set("x-content-type-options", "nosniff");
+        reply.headers().forEach(response.headers()::set);
         if (reply.status() == 401) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }

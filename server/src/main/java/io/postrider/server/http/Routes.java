@@ -26,6 +26,7 @@ final class Routes {
 
     private final Map<String, Map<String, Route>> routesByPath = new HashMap<>();
     private final Authenticator authenticator;
+    private final NodeSample nodes;
 
     /** Reads its parameters and starts its calls. The supplier then waits for them, on a virtual thread. */
     private interface Endpoint {
@@ -41,6 +42,8 @@ final class Routes {
 
     Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, int maxRequestBytes) {
         authenticator = new Authenticator(cluster);
+        nodes = gateway.getNodes();
+        addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> () -> Map.of("addresses", nodes.awaitAddresses()));
         SendingEndpoints sending = new SendingEndpoints(gateway, maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
         addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
@@ -105,7 +108,17 @@ final class Routes {
     }
 
     private void addRoute(String method, String path, Access access, Endpoint endpoint) {
-        routesByPath.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, new Route(access, endpoint));
+        routesByPath
+                .computeIfAbsent(path, _ -> new TreeMap<>())
+                .put(method, new Route(access, access == Access.DEVICE ? addNodesHeader(endpoint) : endpoint));
+    }
+
+    private Endpoint addNodesHeader(Endpoint endpoint) {
+        return parameters -> {
+            Supplier<?> result = endpoint.start(parameters);
+            return () -> Reply.ofJson(200, result.get())
+                    .withHeaders(Map.of("postrider-nodes", String.join(",", nodes.getAddresses())));
+        };
     }
 
     private void addResource(String path, String name, String contentType) {

@@ -1,14 +1,12 @@
 package io.postrider.server.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import io.postrider.protocol.client.Selector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.value.Values;
 import java.math.BigInteger;
@@ -17,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 

@@ -95,6 +95,7 @@ class HttpApiTest {
         "DELETE /v1/subscriptions, DEVICE",
         "GET /v1/subscriptions/messages, DEVICE",
         "POST /v1/subscriptions/acknowledgements, DEVICE",
+        "GET /v1/nodes, DEVICE",
         "GET /v1/briefcase, OPERATOR",
         "GET /v1/monitor-token, OPERATOR",
         "GET /v1/mailbox, MONITOR",

@@ -1,0 +1,48 @@
+package io.postrider.server.http;
+
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.routing.TopologyPoller;
+import io.postrider.transport.Addresses;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A few addresses of active nodes, which let an HTTP client outlive its seeds. Any thread may read them. */
+final class NodeSample {
+    private static final int MAX_NODE_COUNT = 6;
+
+    private final Router router;
+    private final CompletableFuture<Void> firstSample = new CompletableFuture<>();
+    private volatile List<String> addresses = List.of();
+
+    /** Call it on the router's loop. */
+    NodeSample(Router router) {
+        this.router = router;
+        router.getTopology().refresh(this::sampleNodes);
+        TopologyPoller.startPolling(router, this::sampleNodes);
+    }
+
+    List<String> getAddresses() {
+        return addresses;
+    }
+
+    List<String> awaitAddresses() {
+        firstSample.join();
+        return addresses;
+    }
+
+    private void sampleNodes() {
+        List<Topology.NodeEntry> nodes =
+                new ArrayList<>(router.getTopology().getSnapshot().getNodes());
+        Collections.shuffle(nodes, router.getLoop().getRandom());
+        addresses = nodes.stream()
+                .filter(node -> node.state() == Topology.NodeState.ACTIVE)
+                .limit(MAX_NODE_COUNT)
+                .map(node ->
+                        Addresses.formatAddress(node.info().host(), node.info().port()))
+                .toList();
+        firstSample.complete(null);
+    }
+}
