@@ -18,7 +18,7 @@ final class RemotePeer implements Peer {
     private static final int REJECTED_RETRY_DELAY_MS = 1000;
     private static final long MIN_SWITCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private final TransportLoop loop;
+    private final TransportLoop loop;
     private final Role role;
     private final int loopSelector;
     private long nodeId;
@@ -27,7 +27,7 @@ private final TransportLoop loop;
     private @Nullable Connection connection;
     private int failureCount;
     private long nextAttemptNanos = System.nanoTime();
-private long switchNanos = System.nanoTime();
+    private long switchNanos = System.nanoTime();
 
     RemotePeer(TransportLoop loop, Role role, long nodeId, int loopSelector) {
         this.loop = loop;
@@ -75,7 +75,7 @@ private long switchNanos = System.nanoTime();
     /** Prefers a connection that the other end has just opened: it has usually lost the previous one. */
     void attachConnection(Connection inbound) {
         connection = inbound;
-switchNanos = System.nanoTime();
+        switchNanos = System.nanoTime();
         failureCount = 0;
     }
 
@@ -84,7 +84,12 @@ switchNanos = System.nanoTime();
      * that continues on both comes from two processes with one id, and the superseded one must get an answer too.
      */
     void recordInput(Connection source) {
-        if (connection != source && (connection == null || loop.getTransport().getNodeId() < nodeId || System.nanoTime() - switchNanos > MIN_SWITCH_INTERVAL_NANOS)) { connection = source; switchNanos = System.nanoTime();
+        if (connection != source
+                && (connection == null
+                        || loop.getTransport().getNodeId() < nodeId
+                        || System.nanoTime() - switchNanos > MIN_SWITCH_INTERVAL_NANOS)) {
+            connection = source;
+            switchNanos = System.nanoTime();
         }
     }
 

@@ -7,6 +7,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A creation depends on the heap of the mailbox's future owner, whichever node keeps its name. */
@@ -38,6 +39,20 @@ class CreationShortageTest {
             fixture.await(createMailbox(index));
             assertThat(fixture.await(fixture.getOperator().describeMailbox("rig/" + index)))
                     .isPresent();
+        }
+    }
+
+    @Test
+    void creationsStopWithinASecond() {
+        IntStream.range(0, NAME_COUNT).mapToObj(this::createMailbox).toList().forEach(fixture::await);
+        shortMachine.getNodes().forEach(node -> node.setLiveHeapBytes(1L << 50));
+        fixture.runFor(1000);
+
+        for (CompletableFuture<?> creation : IntStream.range(NAME_COUNT, 2 * NAME_COUNT)
+                .mapToObj(this::createMailbox)
+                .toList()) {
+            fixture.cluster.waitUntil("the call ends", creation::isDone);
+            assertThat(creation.exceptionNow()).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
         }
     }
 
