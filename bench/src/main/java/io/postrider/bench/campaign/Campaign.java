@@ -1,6 +1,5 @@
 package io.postrider.bench.campaign;
 
-import io.postrider.bench.device.DeviceModel;
 import io.postrider.bench.device.SiteRange;
 import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Gate;
@@ -9,29 +8,42 @@ import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.LoadResult;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.RunningPhase;
+import io.postrider.bench.mailbox.BriefcaseReader;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.bench.mailbox.MailboxLoad;
 import io.postrider.protocol.model.GroupSpec;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** The devices of a range of sites. They send to their mailboxes, move them, and check their verdicts. */
 public final class Campaign implements AutoCloseable {
+    /** How long after its timeout a silence alarm counts as lost. */
+    private static final long ALARM_TIMEOUT_MICROS = 30 * RunClock.SECOND;
+
     private final CampaignPlan plan;
+    private final CampaignWorkload workload;
+    private final BriefcaseReader reader;
+    private final List<RelocationPlan.Move> plannedMoves;
+    private final RandomMoves randomMoves;
     private final MailboxLoad<DeviceChannel> load;
     private final MoveDriver moveDriver;
     private final LiveAttacher attacher;
     private long lastSendMicros;
+    private long maxLatencyMicros;
 
     /** Opens the channels and subscriptions of {@code sites}. The plan's mailboxes must exist. */
     public Campaign(LoadContext context, CampaignPlan plan, SiteRange sites) {
         this.plan = plan;
-        load = new MailboxLoad<>(
-                context, plan.layout(), sites, new CampaignWorkload(plan, new DeviceModel(plan.seed())));
+        RelocationPlan relocations = new RelocationPlan(plan);
+        plannedMoves = relocations.listMoves(sites);
+        workload = new CampaignWorkload(plan, relocations);
+        load = new MailboxLoad<>(context, plan.layout(), sites, workload);
+        reader = new BriefcaseReader(context.client(), plan.layout()::getMailbox, context.gate());
         SplittableRandom random = new SplittableRandom(~plan.seed() + sites.first());
-        moveDriver = new MoveDriver(load, plan.movesPerMinute(), random.split());
+        moveDriver = new MoveDriver(load);
+        randomMoves = new RandomMoves(load, plan.movesPerMinute(), random.split());
         attacher = new LiveAttacher(load, plan.attachment(), random.split());
     }
 
@@ -50,8 +62,7 @@ public final class Campaign implements AutoCloseable {
         Gate gate = load.getContext().gate();
         RunningPhase running = load.getGenerator().startPhase(phase, observer);
         LoadResult result;
-        try (BackgroundTask _ =
-                        BackgroundTask.start("moves", gate, task -> moveDriver.runMoves(running, observer, task));
+        try (BackgroundTask _ = BackgroundTask.start("moves", gate, task -> runMoves(running, observer, task));
                 BackgroundTask attachments =
                         BackgroundTask.start("attachments", gate, task -> attacher.runAttachments(running, task))) {
             activity.accept(running);
@@ -60,26 +71,63 @@ public final class Campaign implements AutoCloseable {
             result = running.awaitResult();
         }
         lastSendMicros = running.getLastSendMicros();
+        maxLatencyMicros = Math.max(maxLatencyMicros, result.getMaxLatencyMicros());
         return new PhaseRecord(result, moveDriver.takeResult(), attacher.takeAttachCount());
     }
 
-    /** Compares every output, verdict and digest with the one computed from the seed, and reports to the gate. */
+    /** Checks every output, and the verdict, alarms and digests of each rig to which only this process sent. */
     public Verdicts checkVerdicts() {
         load.waitUntilHandled();
-        load.checkBriefcases("verdict", DeviceChannel::computeVerdictBriefcase);
-        double lastVerdictMs = RunClock.toMillis(RunClock.getMicros() - lastSendMicros);
-        for (String group : plan.listAuditGroupNames()) {
-            load.checkBriefcases(group, DeviceChannel::computeAuditBriefcase);
-        }
-        int[] mailboxIndexes = load.copyMailboxIndexes();
-        long failedRigCount = Arrays.stream(mailboxIndexes)
-                .filter(index -> DeviceChannel.countViolations(load.listChannels(index)) > 0)
-                .count();
-        return new Verdicts(mailboxIndexes.length, failedRigCount, lastVerdictMs);
+        awaitSilenceAlarms();
+        return new VerdictChecker(plan, maxLatencyMicros).checkRigs(reader, listTallies(false), lastSendMicros);
+    }
+
+    /** Checks the verdicts, and returns them with what the coordinator needs to check the remaining rigs. */
+    public CampaignResult createResult(PhaseRecord record) {
+        return new CampaignResult(record, checkVerdicts(), listTallies(true));
+    }
+
+    /** Checks a further group that runs {@code audit.js}. */
+    public void checkDigests(String group) {
+        new VerdictChecker(plan, maxLatencyMicros).checkDigests(reader, listTallies(false), group);
     }
 
     @Override
     public void close() {
         load.close();
+    }
+
+    private void runMoves(RunningPhase phase, LoadObserver observer, BackgroundTask task) {
+        if (plan.lab().relocation()) {
+            moveDriver.startPlannedMoves(plannedMoves, phase, observer, task);
+        } else {
+            randomMoves.startMoves(moveDriver, phase, observer, task);
+        }
+        moveDriver.awaitMoves();
+    }
+
+    private void awaitSilenceAlarms() {
+        long deadlineMicros =
+                RunClock.getMicros() + plan.lab().watchdogMs() * RunClock.MILLISECOND + ALARM_TIMEOUT_MICROS;
+        for (int index : load.copyMailboxIndexes()) {
+            boolean expected = plan.isSilent(index) && DeviceChannel.countMessages(load.listChannels(index)) > 0;
+            while (expected && workload.getSilenceAlarmCount(index) == 0 && RunClock.getMicros() < deadlineMicros) {
+                RunClock.sleepFor(50 * RunClock.MILLISECOND);
+            }
+        }
+    }
+
+    /** Returns this process's devices of either the rigs that it shares with other processes, or the other rigs. */
+    private List<DeviceTally> listTallies(boolean shared) {
+        List<DeviceTally> tallies = new ArrayList<>();
+        for (int index : load.listAddressedIndexes()) {
+            List<DeviceChannel> channels = load.listChannels(index);
+            if (shared
+                    == (channels.size()
+                            < workload.listDevices(plan.layout(), index).size())) {
+                channels.forEach(channel -> tallies.add(channel.createTally(workload.getSilenceAlarmCount(index))));
+            }
+        }
+        return tallies;
     }
 }

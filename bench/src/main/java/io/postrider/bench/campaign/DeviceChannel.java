@@ -9,7 +9,6 @@ import io.postrider.protocol.value.ValueWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 
 /** One simulated device, with the digest and verdict that its messages must produce. */
@@ -20,6 +19,14 @@ public final class DeviceChannel extends MailboxChannel {
             .map(DeviceModel.Kind::getLabel)
             .toArray(String[]::new);
     private static final String[] KIND_DETAILS = {"inlet-probe", "self-test step done", "soak timer expired"};
+    private static final String FINAL_LABEL = "done";
+    private static final int[] LABEL_DIGESTS =
+            Arrays.stream(KIND_LABELS).mapToInt(Digests::digestText).toArray();
+    private static final int[] DETAIL_DIGESTS =
+            Arrays.stream(KIND_DETAILS).mapToInt(Digests::digestText).toArray();
+    /** The field {@code output} has the request in this many low bits, and the index of the results mailbox above them. */
+    private static final int REQUEST_BITS = 3;
+
     /** The typical size of a body whose {@code detail} is empty. */
     private static final int OVERHEAD_BYTES = 91;
 
@@ -32,65 +39,72 @@ public final class DeviceChannel extends MailboxChannel {
 
     private final DeviceModel model;
     private final int messageBytes;
+    private final boolean fullDigest;
+    private final int slot;
+    private final int resultsIndex;
     private int digest;
     private int alarmCount;
     private int violationCount;
 
-    DeviceChannel(Context context, DeviceModel model, int messageBytes) {
+    DeviceChannel(Context context, DeviceModel model, CampaignPlan plan) {
         super(context);
         this.model = model;
-        this.messageBytes = messageBytes;
+        messageBytes = plan.messageBytes();
+        fullDigest = plan.lab().fullDigest();
+        slot = context.spec().slot();
+        resultsIndex = context.spec().siteIndex() % plan.layout().outputCount();
     }
 
     public static long countMessages(List<DeviceChannel> channels) {
         return channels.stream().mapToLong(DeviceChannel::getSequence).sum();
     }
 
-    /** Returns the briefcase that {@code audit.js} must have after the messages of one mailbox's channels. */
-    public static Map<String, ?> computeAuditBriefcase(List<DeviceChannel> channels) {
-        return Map.of(
-                "digests", channels.stream().map(channel -> channel.digest).toList());
-    }
-
-    /** Returns the briefcase that {@code verdict.js} must have after the messages of one mailbox's channels. */
-    static Map<String, ?> computeVerdictBriefcase(List<DeviceChannel> channels) {
-        long violationCount = countViolations(channels);
-        return Map.of(
-                "verdict",
-                violationCount == 0 ? "pass" : "fail",
-                "messageCount",
-                countMessages(channels),
-                "alarmCount",
-                channels.stream().mapToLong(channel -> channel.alarmCount).sum(),
-                "violationCount",
-                violationCount);
-    }
-
-    static long countViolations(List<DeviceChannel> channels) {
-        return channels.stream().mapToLong(channel -> channel.violationCount).sum();
+    DeviceTally createTally(int silenceAlarmCount) {
+        return new DeviceTally(
+                getMailboxIndex(),
+                slot,
+                getSequence(),
+                alarmCount,
+                violationCount,
+                digest,
+                wasLate(),
+                slot == 0 ? silenceAlarmCount : 0);
     }
 
     @Override
     protected void writeBody(ValueWriter body, long intendedMicros, OutputRequest output) {
         long sequence = getSequence();
-        DeviceModel.Kind kind = model.getKind(getId(), sequence);
-        double value = model.getValue(getId(), sequence);
+        // Apart from its label, the final message is a passed test step.
+        DeviceModel.Kind kind = isFinished() ? DeviceModel.Kind.TEST : model.getKind(getId(), sequence);
+        double value = isFinished() ? 0 : model.getValue(getId(), sequence);
+        int outputField = output == OutputRequest.NONE ? 0 : (resultsIndex << REQUEST_BITS) | output.ordinal();
         body.beginObject(SHAPE)
-                .writeString(KIND_LABELS[kind.ordinal()])
+                .writeString(isFinished() ? FINAL_LABEL : KIND_LABELS[kind.ordinal()])
                 .writeInt(getId())
                 .writeLong(sequence)
                 .writeDouble(value)
                 .writeLong(intendedMicros)
-                .writeInt(output.ordinal());
+                .writeInt(outputField);
         int detailLength = chooseMessageBytes() - OVERHEAD_BYTES;
+        int detailDigest;
         if (detailLength > MAX_TEXT_MESSAGE_BYTES - OVERHEAD_BYTES) {
-            body.writeBytes(CAPTURE_BYTES, 0, detailLength);
+            int offset = (int) (sequence & 63);
+            body.writeBytes(CAPTURE_BYTES, offset, detailLength);
+            detailDigest = fullDigest ? Digests.digestBytes(CAPTURE_BYTES, offset, detailLength) : detailLength;
         } else {
             body.writeString(KIND_DETAILS[kind.ordinal()]);
-            detailLength = KIND_DETAILS[kind.ordinal()].length();
+            detailDigest = fullDigest ? DETAIL_DIGESTS[kind.ordinal()] : KIND_DETAILS[kind.ordinal()].length();
         }
-        int word = (int) sequence * 4099 + (int) (value * DeviceModel.STEPS_PER_DEGREE) + detailLength;
-        digest = extendDigest(digest, word);
+        if (fullDigest) {
+            digest = extendDigest(
+                    digest, isFinished() ? Digests.digestText(FINAL_LABEL) : LABEL_DIGESTS[kind.ordinal()]);
+            digest = extendDigest(digest, getId());
+            digest = extendDigest(digest, Digests.digestNumber(value));
+            digest = extendDigest(digest, Digests.digestNumber((double) intendedMicros));
+            digest = extendDigest(digest, outputField);
+        }
+        digest = extendDigest(
+                digest, (int) sequence * 4099 + (int) (value * DeviceModel.STEPS_PER_DEGREE) + detailDigest);
         alarmCount += kind == DeviceModel.Kind.ALARM ? 1 : 0;
         violationCount += DeviceModel.isViolation(kind, value) ? 1 : 0;
     }

@@ -8,40 +8,34 @@ import io.postrider.bench.load.MoveWindows;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.RunningPhase;
-import io.postrider.bench.mailbox.Layout;
 import io.postrider.bench.mailbox.MailboxLoad;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Target;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
 
-/**
- * Starts moves at a fixed rate, picking mailboxes alternately by traffic and uniformly. A mailbox at its home location
- * goes to a random other one, and any other mailbox returns home.
- */
+/** Makes the moves of one process, and records their durations and refusals. */
 final class MoveDriver {
-    private static final int MAX_PICK_ATTEMPTS = 16;
 
     private final MailboxLoad<?> load;
-    private final int movesPerMinute;
-    private final SplittableRandom random;
+
     private final Map<Integer, CompletableFuture<?>> movesInProgress = new HashMap<>();
-    private final BitSet awayFromHome = new BitSet();
+    private final Int2IntOpenHashMap hopCounts = new Int2IntOpenHashMap();
     private final long[] epochs;
     private final Histogram durations = Latencies.createHistogram();
     private long refusedCount;
 
-    MoveDriver(MailboxLoad<?> load, int movesPerMinute, SplittableRandom random) {
+    MoveDriver(MailboxLoad<?> load) {
         this.load = load;
-        this.movesPerMinute = movesPerMinute;
-        this.random = random;
+
         epochs = new long[load.getLayout().mailboxCount()];
         String unmovedMailbox = load.getLayout().getMailbox(load.copyMailboxIndexes()[0]);
         MailboxInfo info = load.getContext()
@@ -52,49 +46,53 @@ final class MoveDriver {
         Arrays.fill(epochs, info.description().location().epoch());
     }
 
-    /** Runs until the window of {@code phase} has ended and every move has returned. */
-    void runMoves(RunningPhase phase, LoadObserver observer, BackgroundTask task) {
-        if (movesPerMinute == 0) {
-            return;
-        }
-        MailboxPicker picker = new MailboxPicker(load, phase, random);
-        double intervalMicros = 60e6 / movesPerMinute * epochs.length / picker.getMailboxCount();
-        // The random offsets keep many device processes from all starting the same kind of move at once.
-        double dueMicros = phase.getStartMicros() + random.nextDouble(intervalMicros);
-        boolean byTraffic = random.nextBoolean();
-        while (dueMicros < phase.getWindowEndMicros() && task.sleepUntil((long) dueMicros)) {
-            movesInProgress.values().removeIf(CompletableFuture::isDone);
-            for (int attempt = 0; attempt < MAX_PICK_ATTEMPTS; attempt++) {
-                int mailboxIndex = byTraffic ? picker.pickByTraffic() : picker.pickUniformly();
-                if (!movesInProgress.containsKey(mailboxIndex)) {
-                    movesInProgress.put(mailboxIndex, startMove(mailboxIndex, phase, observer));
-                    break;
-                }
+    /** Starts each move at its offset, and skips it if the mailbox's previous move has not returned. */
+    void startPlannedMoves(
+            List<RelocationPlan.Move> moves, RunningPhase phase, LoadObserver observer, BackgroundTask task) {
+        for (RelocationPlan.Move move : moves) {
+            if (!task.sleepUntil(phase.getStartMicros() + move.offset())) {
+                return;
+            } else if (!isMoving(move.mailboxIndex())) {
+                startMove(
+                        move.mailboxIndex(),
+                        load.getLayout().getLocation(move.siteIndex(), move.distance()),
+                        phase,
+                        observer);
             }
-            dueMicros += intervalMicros;
-            byTraffic = !byTraffic;
         }
+    }
+
+    boolean isMoving(int mailboxIndex) {
+        movesInProgress.values().removeIf(CompletableFuture::isDone);
+        return movesInProgress.containsKey(mailboxIndex);
+    }
+
+    void startMove(int mailboxIndex, Target target, RunningPhase phase, LoadObserver observer) {
+        movesInProgress.put(mailboxIndex, moveMailbox(mailboxIndex, target, phase, observer));
+    }
+
+    void awaitMoves() {
         Futures.joinAll(movesInProgress.values().stream());
     }
 
     synchronized MoveResult takeResult() {
-        MoveResult result = new MoveResult(Latencies.copyOf(durations), refusedCount);
+        MoveResult result = new MoveResult(
+                Latencies.copyOf(durations),
+                refusedCount,
+                hopCounts.values().intStream().max().orElse(0));
         durations.reset();
         refusedCount = 0;
         return result;
     }
 
-    private CompletableFuture<?> startMove(int mailboxIndex, RunningPhase phase, LoadObserver observer) {
-        Layout layout = load.getLayout();
-        String mailbox = layout.getMailbox(mailboxIndex);
-        int distance = isAwayFromHome(mailboxIndex)
-                ? 0
-                : random.nextInt(1, layout.locations().size());
+    private CompletableFuture<?> moveMailbox(
+            int mailboxIndex, Target target, RunningPhase phase, LoadObserver observer) {
+        String mailbox = load.getLayout().getMailbox(mailboxIndex);
         long startMicros = RunClock.getMicros();
-        MoveWindows.Window window = load.getGenerator().getMoveWindows().openWindow(mailboxIndex, startMicros);
+        MoveWindows.Window window = load.getGenerator().openMoveWindow(mailboxIndex);
         return load.getContext()
                 .client()
-                .moveMailbox(Selector.of(mailbox), layout.getLocation(layout.getSiteIndex(mailboxIndex), distance))
+                .moveMailbox(Selector.of(mailbox), target)
                 .handle((results, error) -> {
                     long nowMicros = RunClock.getMicros();
                     window.closeAt(nowMicros);
@@ -113,8 +111,8 @@ final class MoveDriver {
                 });
     }
 
-    private synchronized boolean isAwayFromHome(int mailboxIndex) {
-        return awayFromHome.get(mailboxIndex);
+    synchronized int getHopCount(int mailboxIndex) {
+        return hopCounts.get(mailboxIndex);
     }
 
     private synchronized void recordMove(int mailboxIndex, long epoch, long durationMicros, boolean measured) {
@@ -129,7 +127,7 @@ final class MoveDriver {
                             .formatted(load.getLayout().getMailbox(mailboxIndex), epochs[mailboxIndex], epoch));
         }
         epochs[mailboxIndex] = epoch;
-        awayFromHome.flip(mailboxIndex);
+        hopCounts.addTo(mailboxIndex, 1);
     }
 
     private synchronized void recordFailure(String mailbox, Throwable error, boolean measured) {

@@ -7,9 +7,13 @@ import io.postrider.bench.load.Latencies;
  *
  * @param durations one sample for each move that raised its mailbox's epoch
  * @param refusedCount moves that failed with a retryable error, such as a destination that is down
+ * @param maxHopCount the most moves that one process made of one mailbox, including the warm-up
  */
-public record MoveResult(Latencies durations, long refusedCount) {
+public record MoveResult(Latencies durations, long refusedCount, int maxHopCount) {
     MoveResult mergeWith(MoveResult other) {
-        return new MoveResult(durations.mergeWith(other.durations), refusedCount + other.refusedCount);
+        return new MoveResult(
+                durations.mergeWith(other.durations),
+                refusedCount + other.refusedCount,
+                Math.max(maxHopCount, other.maxHopCount));
     }
 }

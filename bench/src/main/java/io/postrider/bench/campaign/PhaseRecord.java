@@ -12,16 +12,18 @@ public record PhaseRecord(LoadResult load, MoveResult moves, long attachCount) {
 
     public void addFigures(Report report) {
         load.addFigures(report);
-        report.addFigure("movingLatencyP50Ms", load.movingLatency().getPercentileMs(50))
-                .addFigure("movingLatencyP99Ms", load.movingLatency().getPercentileMs(99))
-                .addFigure("movingLatencyMaxMs", load.movingLatency().getPercentileMs(100))
-                .addFigure("movingSampleCount", load.movingLatency().getCount())
-                .addFigure(
+        int outputInterval = load.phase().outputInterval();
+        load.window().addMovingFigures(report, outputInterval);
+        Report warmUp = report.addSection("warmUp");
+        load.warmUp().addFigures(warmUp);
+        load.warmUp().addMovingFigures(warmUp, outputInterval);
+        report.addFigure(
                         "movesPerMinute",
                         moves.durations().getCount() * 60 / load.phase().measuredSeconds())
                 .addFigure("moveDurationP50Ms", moves.durations().getPercentileMs(50))
                 .addFigure("moveDurationP99Ms", moves.durations().getPercentileMs(99))
                 .addFigure("refusedMoveCount", moves.refusedCount())
+                .addFigure("maxHopCount", moves.maxHopCount())
                 .addFigure("liveAttachCount", attachCount);
     }
 }

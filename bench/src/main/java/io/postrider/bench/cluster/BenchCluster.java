@@ -13,6 +13,7 @@ import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.Target;
 import io.postrider.server.local.LocalClusterOptions;
+import io.postrider.transport.ClusterFile;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster of a scenario, started by it or named by {@code --cluster}, with an operator's client. */
 public final class BenchCluster implements AutoCloseable {
     private static final long RECOVERY_TIMEOUT_MICROS = 120 * RunClock.SECOND;
+    private static final int FORMATION_TIMEOUT_SECONDS = 600;
     private static final int MESSAGES_PER_SECOND_PER_THREAD = 400_000;
     private static final int MAX_DEFAULT_THREAD_COUNT = 8;
 
@@ -51,7 +53,12 @@ public final class BenchCluster implements AutoCloseable {
         if (options.generatorCpus != null) {
             Processes.setOwnCpus(options.generatorCpus);
         }
-        client = PostriderClient.connect(operatorFile);
+        if (options.mayBeForming) {
+            Progress.printLine("waiting up to %d s for the cluster to respond", FORMATION_TIMEOUT_SECONDS);
+            client = PostriderClient.connect(ClusterFile.read(operatorFile), FORMATION_TIMEOUT_SECONDS * 1000L);
+        } else {
+            client = PostriderClient.connect(operatorFile);
+        }
     }
 
     /** Returns the number of sender threads, each with its own client, that {@code rate} needs. */
@@ -106,6 +113,50 @@ public final class BenchCluster implements AutoCloseable {
             status = client.getStatus().join();
         }
         Progress.printLine("recovered after %.0f ms", RunClock.toMillis(RunClock.getMicros() - startMicros));
+    }
+
+    /** Waits until at least {@code nodeCount} nodes are up and lead their shards, and every shard has all its replicas. */
+    public void waitUntilComplete(int nodeCount) {
+        long startMicros = RunClock.getMicros();
+        for (Optional<String> reason = findIncompleteReason(nodeCount);
+                reason.isPresent();
+                reason = findIncompleteReason(nodeCount)) {
+            if (RunClock.getMicros() - startMicros > FORMATION_TIMEOUT_SECONDS * RunClock.SECOND) {
+                throw new IllegalStateException(
+                        "the cluster is incomplete after " + FORMATION_TIMEOUT_SECONDS + " s: " + reason.get());
+            }
+            Progress.printLine("waiting for the cluster: %.200s", reason.get());
+            // Each status request reaches every node.
+            RunClock.sleepFor(Math.clamp(nodeCount / 20, 2, 10) * RunClock.SECOND);
+        }
+        Progress.printLine(
+                "the cluster is complete after %d s", (RunClock.getMicros() - startMicros) / RunClock.SECOND);
+    }
+
+    private Optional<String> findIncompleteReason(int nodeCount) {
+        return client.getStatus()
+                .thenApply(status -> {
+                    long upCount =
+                            status.nodes().stream().filter(NodeStatus::isUp).count();
+                    List<String> downMachines = status.nodes().stream()
+                            .filter(node -> !node.isUp())
+                            .map(node -> node.info().machine())
+                            .distinct()
+                            .toList();
+                    return upCount >= nodeCount
+                                    && status.settled()
+                                    && status.degradedShards().isEmpty()
+                            ? Optional.<String>empty()
+                            : Optional.of("%d of %d nodes up, %d degraded shards, settled=%b, down=%s"
+                                    .formatted(
+                                            upCount,
+                                            nodeCount,
+                                            status.degradedShards().size(),
+                                            status.settled(),
+                                            downMachines));
+                })
+                .exceptionally(failure -> Optional.of(failure.toString()))
+                .join();
     }
 
     /** Ends a scenario that ran to completion: reports the servers' memory, or removes its mailboxes. */

@@ -15,7 +15,10 @@ public final class ClusterOptions {
     @Nullable
     Path clusterFile;
 
-    @Option(names = "--machines", paramLabel = "N", description = "Machines to start (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--machines",
+            paramLabel = "N",
+            description = "Machines to start or, with --remote-devices, to wait for (default: ${DEFAULT-VALUE}).")
     int machineCount = 3;
 
     @Option(
@@ -49,10 +52,17 @@ public final class ClusterOptions {
             description = "Keep that directory. Otherwise only the logs of a failed run are kept.")
     boolean keepData;
 
+    /** Whether the cluster that {@code --cluster} names may still be starting. */
+    public boolean mayBeForming;
+
     private final int processorCount = Runtime.getRuntime().availableProcessors();
 
     public void addServerJvmOptions(List<String> options) {
         serverJvmOptions.addAll(options);
+    }
+
+    public int countNodes() {
+        return machineCount * nodesPerMachine;
     }
 
     public boolean isExternal() {

@@ -18,6 +18,11 @@ public final class Processes {
         return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
     }
 
+    /** Returns {@code process} and its descendants, such as a node's handler workers. */
+    public static Stream<ProcessHandle> listProcessTree(ProcessHandle process) {
+        return Stream.concat(Stream.of(process), process.descendants());
+    }
+
     /** Returns the resident set size, or 0 for a process that has exited. */
     public static long readRssMiB(ProcessHandle process) {
         return Long.parseLong(readStatusField(process, "VmRSS", "0").replace(" kB", "")) / 1024;

@@ -29,7 +29,8 @@ public final class ServerMonitor {
 
     /** Returns the total so far. A process that has exited counts with its last sample. */
     synchronized double readCpuSeconds() {
-        listProcesses()
+        listProcesses().stream()
+                .flatMap(Processes::listProcessTree)
                 .forEach(process -> cpuSecondsByPid.merge(process.pid(), Processes.readCpuSeconds(process), Math::max));
         return cpuSecondsByPid.values().stream()
                 .mapToDouble(Double::doubleValue)
@@ -37,7 +38,10 @@ public final class ServerMonitor {
     }
 
     public synchronized long readRssMiB() {
-        long rssMiB = listProcesses().stream().mapToLong(Processes::readRssMiB).sum();
+        long rssMiB = listProcesses().stream()
+                .flatMap(Processes::listProcessTree)
+                .mapToLong(Processes::readRssMiB)
+                .sum();
         peakRssMiB = Math.max(peakRssMiB, rssMiB);
         return rssMiB;
     }

@@ -2,7 +2,6 @@ package io.postrider.bench.command;
 
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
-import io.postrider.bench.campaign.DeviceChannel;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.OwnedCluster;
 import io.postrider.bench.load.LoadObserver;
@@ -70,6 +69,12 @@ final class BacklogScenario extends Scenario {
                 limits.idleChannelMinutes()));
     }
 
+    /** Backpressure is part of this scenario. */
+    @Override
+    boolean mustSustainLoad() {
+        return false;
+    }
+
     @Override
     void runScenario(BenchCluster cluster, Report report) {
         OwnedCluster owned = cluster.findOwnedCluster().orElseThrow();
@@ -100,7 +105,7 @@ final class BacklogScenario extends Scenario {
             });
             owned.getProcesses().restartMachine(ownerIndex);
             campaign.checkVerdicts();
-            campaign.getLoad().checkBriefcases(GROUP, DeviceChannel::computeAuditBriefcase);
+            campaign.checkDigests(GROUP);
         }
     }
 

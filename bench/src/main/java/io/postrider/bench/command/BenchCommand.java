@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** The parent of the scenarios. */
 @Command(
         name = "bench",
-        description = "Run a benchmark scenario. Exits with 1 unless every result is exact.",
+        description = "Run a benchmark scenario. Exits with 1 unless every result is exact and the load is sustained.",
         synopsisSubcommandLabel = "SCENARIO",
         subcommands = {
             CampaignScenario.class,
@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             FaultsScenario.class,
             BacklogScenario.class,
             LocalityScenario.class,
+            MachineCommand.class,
             CheckHistoryCommand.class
         })
 public final class BenchCommand {}

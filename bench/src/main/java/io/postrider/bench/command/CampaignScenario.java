@@ -2,7 +2,9 @@ package io.postrider.bench.command;
 
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
+import io.postrider.bench.campaign.CampaignResult;
 import io.postrider.bench.campaign.ChurnDriver;
+import io.postrider.bench.campaign.LabSettings;
 import io.postrider.bench.campaign.PhaseRecord;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.CpuMeter;
@@ -19,13 +21,16 @@ import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.bench.mailbox.Layout;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.bench.remote.Coordinator;
+import io.postrider.bench.remote.Participant;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.Target;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -33,6 +38,12 @@ import picocli.CommandLine.Option;
         description = "The main job: skewed device traffic while mailboxes move and groups are attached and detached.")
 final class CampaignScenario extends Scenario {
     private static final int RESOURCE_SAMPLE_COUNT = 30;
+    private static final int DEFAULT_SECONDS = 60;
+    private static final int MAX_RAMP_SECONDS = 15;
+    private static final int RATE_PER_MAILBOX = 10;
+
+    @Mixin
+    final LabOptions labOptions = new LabOptions();
 
     @Option(
             names = "--sites",
@@ -73,8 +84,10 @@ final class CampaignScenario extends Scenario {
             names = "--max-mailbox-rate",
             paramLabel = "N",
             converter = PositiveInteger.class,
-            description = "Limit on the messages per second of one mailbox (default: 2.5%% of --rate).")
-    int maxMailboxRate = Integer.MAX_VALUE;
+            description =
+                    "Limit on the messages per second of one mailbox (default: 2.5%% of --rate, except for the hot mailboxes).")
+    @Nullable
+    Integer maxMailboxRate;
 
     @Option(
             names = "--chain-length",
@@ -97,31 +110,82 @@ final class CampaignScenario extends Scenario {
 
     @Option(
             names = "--remote-devices",
-            paramLabel = "RUN",
-            description = "Generate no load here; coordinate the processes started with 'devices --join RUN'.")
+            paramLabel = "FLEET",
+            arity = "0..1",
+            fallbackValue = Participant.DEFAULT_FLEET_NAME,
+            description =
+                    "Generate no load here; coordinate the devices of 'bench machine', or of 'devices --join FLEET'.")
     @Nullable
-    String runName;
+    String fleetName;
 
     @Override
     void prepareOptions() {
         checkUsage(groupCount >= 2, "--groups is " + groupCount + "; the gate needs at least 2");
         int maxBytes = Limits.DEFAULT.maxMessageBytes() - 64;
         checkUsage(messageBytes <= maxBytes, "--message-bytes is " + messageBytes + "; the limit is " + maxBytes);
-        checkUsage(runName == null || clusterOptions.isExternal(), "--remote-devices needs --cluster");
+        checkUsage(fleetName == null || clusterOptions.isExternal(), "--remote-devices needs --cluster");
+        checkUsage(fleetName == null || !churn, "--churn cannot be used with --remote-devices");
+        clusterOptions.mayBeForming = fleetName != null;
         if (crashCount > 0) {
             requireOwnCluster("--crashes");
         }
+        if (fleetName != null) {
+            // The size of the coordinator's machine says nothing about the cluster.
+            rate = getRate(FULL_RATE);
+            double scale = Math.min(1, (double) rate / FULL_RATE);
+            mailboxCount = Objects.requireNonNullElse(
+                    mailboxCount, (int) Math.max(siteCount, Math.round(FULL_MAILBOX_COUNT * scale)));
+            movesPerMinute =
+                    Objects.requireNonNullElse(movesPerMinute, (int) Math.round(FULL_MOVES_PER_MINUTE * scale));
+        }
+        if (!labOptions.baseline) {
+            warmUpSeconds = Objects.requireNonNullElse(
+                    warmUpSeconds, Math.min(DEFAULT_SECONDS, 2 * getDurationSeconds(DEFAULT_SECONDS)));
+            if (mailboxCount == null) {
+                // With more mailboxes, heartbeats would be a large addition to the rate.
+                mailboxCount =
+                        Math.min(getMailboxCount(), Math.ceilDiv(getRate(computeCampaignRate()), RATE_PER_MAILBOX));
+            }
+        }
+        var _ = createLabSettings();
     }
 
     @Override
     void runScenario(BenchCluster cluster, Report report) {
-        LoadPhase phase = createPhase(getRate(computeCampaignRate()), getDurationSeconds(60), outputInterval);
+        if (fleetName != null) {
+            cluster.waitUntilComplete(clusterOptions.countNodes());
+        }
+        LoadPhase phase = createCampaignPhase();
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
         CampaignPlan plan = createPlan(cluster, phase.rate());
-        if (runName != null) {
-            new Coordinator(cluster.getClient(), runName, gate).runCampaign(plan, phase, report);
-            return;
+        CampaignResult result;
+        if (fleetName == null) {
+            result = runDevices(cluster, context, plan, phase, report);
+        } else {
+            Coordinator coordinator = new Coordinator(cluster.getClient(), fleetName, plan, phase, gate);
+            result = coordinator.runCampaign(report);
+            summaryLines.add(coordinator.formatSlowSites());
         }
+        result.addFigures(report);
+        report.addFigure("hotMailboxCount", plan.lab().hotCount())
+                .addFigure("hotMailboxRate", plan.lab().hotShare() * phase.rate())
+                .addFigure("remoteFraction", plan.measureRemoteFraction(cluster.getClient()));
+        summaryLines.addAll(result.formatSummary());
+    }
+
+    private LoadPhase createCampaignPhase() {
+        LoadPhase phase =
+                createPhase(getRate(computeCampaignRate()), getDurationSeconds(DEFAULT_SECONDS), outputInterval);
+        return labOptions.baseline ? phase : phase.limitRamp(MAX_RAMP_SECONDS);
+    }
+
+    private LabSettings createLabSettings() {
+        return labOptions.createSettings(
+                this, createCampaignPhase(), Objects.requireNonNullElse(maxMailboxRate, Integer.MAX_VALUE));
+    }
+
+    private CampaignResult runDevices(
+            BenchCluster cluster, LoadContext context, CampaignPlan plan, LoadPhase phase, Report report) {
         long startMicros = RunClock.getMicros();
         try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
             report.addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
@@ -132,9 +196,9 @@ final class CampaignScenario extends Scenario {
                 tasks.forEach(BackgroundTask::requestStop);
                 tasks.forEach(BackgroundTask::close);
             });
-            record.addFigures(report);
+
             cpuMeter.addFigures(record.load(), report);
-            campaign.checkVerdicts().addFigures(report);
+            return campaign.createResult(record);
         }
     }
 
@@ -142,7 +206,7 @@ final class CampaignScenario extends Scenario {
         List<Target> locations = cluster.listLocations();
         int sites = Math.min(siteCount, getMailboxCount());
         // A device process reads the outputs of its own sites, so each site then needs its own output mailbox.
-        int outputCount = runName == null ? Math.min(sites, locations.size()) : sites;
+        int outputCount = fleetName == null ? Math.min(sites, locations.size()) : sites;
         Layout layout = new Layout(
                 cluster.getPrefix(), getMailboxCount(), sites, sendersPerMailbox, outputCount, chainLength, locations);
         CampaignPlan.Attachment attachment =
@@ -154,7 +218,8 @@ final class CampaignScenario extends Scenario {
                 messageBytes,
                 getMovesPerMinute(),
                 attachment,
-                Math.min(ZipfTraffic.MAX_SHARE, (double) maxMailboxRate / totalRate));
+                maxMailboxRate == null ? ZipfTraffic.MAX_SHARE : (double) maxMailboxRate / totalRate,
+                createLabSettings());
     }
 
     private List<BackgroundTask> startActivities(

@@ -6,6 +6,7 @@ import io.postrider.bench.device.SiteRange;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.remote.Participant;
 import io.postrider.client.PostriderClient;
+import io.postrider.protocol.model.Target;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -38,11 +39,11 @@ public final class DevicesCommand implements Callable<Integer> {
 
     @Option(
             names = "--join",
-            paramLabel = "RUN",
+            paramLabel = "FLEET",
             description =
-                    "Generate these sites' share of 'bench campaign --remote-devices RUN', which sets all the values below. Needs an operator file.")
+                    "Generate these sites' share of every 'bench campaign --remote-devices FLEET', which sets all the values below. Needs an operator file.")
     @Nullable
-    String runName;
+    String fleetName;
 
     @Option(
             names = "--site-count",
@@ -84,12 +85,11 @@ public final class DevicesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (fleetName != null) {
+            new Participant(clusterFile, fleetName, sites, Target.ANY).serveRuns();
+            return ExitCode.OK;
+        }
         try (PostriderClient client = PostriderClient.connect(clusterFile)) {
-            if (runName != null) {
-                return new Participant(clusterFile, client, runName, sites).runCampaign()
-                        ? ExitCode.OK
-                        : ExitCode.SOFTWARE;
-            }
             FleetRun run =
                     FleetRun.start(client, new DeviceFleet(seed, rigCount, siteCount, messagesPerRig), sites, rate);
             Progress.printLine("sending %d messages with seed %d", run.getTotalCount(), seed);

@@ -76,6 +76,12 @@ final class FaultsScenario extends Scenario {
                 new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()), destination.port()));
     }
 
+    /** The faults delay messages on purpose. */
+    @Override
+    boolean mustSustainLoad() {
+        return false;
+    }
+
     @Override
     void runScenario(BenchCluster cluster, Report report) {
         try {

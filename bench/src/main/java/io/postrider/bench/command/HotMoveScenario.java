@@ -175,7 +175,7 @@ final class HotMoveScenario extends Scenario {
             }
             long startMicros = RunClock.getMicros();
             observer.startMove(startMicros);
-            MoveWindows.Window window = load.getGenerator().getMoveWindows().openWindow(0, startMicros);
+            MoveWindows.Window window = load.getGenerator().openMoveWindow(0);
             cluster.getClient().moveMailbox(Selector.of(mailbox), target).join();
             long endMicros = RunClock.getMicros();
             window.closeAt(endMicros);

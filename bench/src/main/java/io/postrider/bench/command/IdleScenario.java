@@ -67,14 +67,19 @@ final class IdleScenario extends Scenario {
         return plan;
     }
 
+    private static double readNodeCpuSeconds(ProcessHandle node) {
+        return Processes.listProcessTree(node)
+                .mapToDouble(Processes::readCpuSeconds)
+                .sum();
+    }
+
     private void measureCpu(List<ProcessHandle> processes, Report report) {
         int seconds = getDurationSeconds(20);
         Progress.printLine("measuring for %d s", seconds);
         double[] percents =
-                processes.stream().mapToDouble(Processes::readCpuSeconds).toArray();
+                processes.stream().mapToDouble(IdleScenario::readNodeCpuSeconds).toArray();
         RunClock.sleepFor(seconds * RunClock.SECOND);
-        Arrays.setAll(
-                percents, index -> 100 * (Processes.readCpuSeconds(processes.get(index)) - percents[index]) / seconds);
+        Arrays.setAll(percents, index -> 100 * (readNodeCpuSeconds(processes.get(index)) - percents[index]) / seconds);
         report.addFigure("durationSeconds", seconds)
                 .addFigure(
                         "meanNodeCpuPercent", Arrays.stream(percents).average().orElseThrow())

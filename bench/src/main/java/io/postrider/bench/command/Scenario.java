@@ -10,6 +10,8 @@ import io.postrider.bench.load.Report;
 import io.postrider.bench.mailbox.Layout;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.server.local.LocalClusterOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -26,11 +28,14 @@ abstract class Scenario implements Callable<Integer> {
     /** The size of the machine for which the full loads are defined. Smaller machines get smaller defaults. */
     private static final double FULL_CPU_COUNT = 32;
 
-    private static final int FULL_MAILBOX_COUNT = 200_000;
-    private static final int FULL_RATE = 2_000_000;
-    private static final int FULL_MOVES_PER_MINUTE = 5000;
+    static final int FULL_MAILBOX_COUNT = 200_000;
+    static final int FULL_RATE = 2_000_000;
+    static final int FULL_MOVES_PER_MINUTE = 5000;
 
     final Gate gate = new Gate();
+
+    /** The last lines on standard error, if the run is exact. */
+    final List<String> summaryLines = new ArrayList<>();
 
     @Mixin
     final ClusterOptions clusterOptions = new ClusterOptions();
@@ -98,6 +103,10 @@ abstract class Scenario implements Callable<Integer> {
     /** Checks and completes the flags before a cluster starts. */
     void prepareOptions() {}
 
+    boolean mustSustainLoad() {
+        return true;
+    }
+
     /** Adjusts the settings of the cluster that the scenario starts. */
     void configureCluster(LocalClusterOptions settings) {}
 
@@ -115,7 +124,14 @@ abstract class Scenario implements Callable<Integer> {
         } finally {
             report.printResult(spec.commandLine().getOut(), json, seed, gate);
         }
-        return gate.isExact() ? ExitCode.OK : ExitCode.SOFTWARE;
+        if (!gate.isExact()) {
+            spec.commandLine()
+                    .getErr()
+                    .println("NOT EXACT: " + gate.listViolations().getFirst());
+            return ExitCode.SOFTWARE;
+        }
+        summaryLines.forEach(spec.commandLine().getErr()::println);
+        return report.isSustained() || !mustSustainLoad() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     final void checkUsage(boolean valid, String message) {

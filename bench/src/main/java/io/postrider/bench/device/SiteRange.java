@@ -24,6 +24,6 @@ public record SiteRange(int first, int last) {
 
     @Override
     public String toString() {
-        return first + "-" + last;
+        return first == last ? String.valueOf(first) : first + "-" + last;
     }
 }

@@ -11,7 +11,7 @@ final class ChannelSchedule {
 
     private final LoadChannel[] channels;
     private final ZipfTraffic traffic;
-    private final int channelsPerMailbox;
+
     private final SplittableRandom random;
     private final int[] drawnIndexes = new int[DRAW_BATCH_SIZE];
     private int drawnCount;
@@ -24,21 +24,14 @@ final class ChannelSchedule {
     /** Built ahead on another thread, so that a shift of the hot set does not delay sends. */
     private CompletableFuture<WeightedSampler> nextSampler;
 
-    ChannelSchedule(
-            List<? extends LoadChannel> channels,
-            ZipfTraffic traffic,
-            int channelsPerMailbox,
-            SplittableRandom random) {
+    ChannelSchedule(List<? extends LoadChannel> channels, ZipfTraffic traffic, SplittableRandom random) {
+
         this.channels = channels.toArray(LoadChannel[]::new);
         this.traffic = traffic;
-        this.channelsPerMailbox = channelsPerMailbox;
+
         this.random = random;
         sampler = createSampler(0);
         nextSampler = CompletableFuture.completedFuture(createSampler(1));
-    }
-
-    SplittableRandom splitRandom() {
-        return random.split();
     }
 
     /** Returns these channels' fraction of all traffic at the time of the latest draw. */
@@ -46,6 +39,7 @@ final class ChannelSchedule {
         return sampler.getTotalWeight();
     }
 
+    /** The result may be inactive at {@code elapsedMicros}, because weights change only between epochs. */
     LoadChannel drawChannel(long elapsedMicros) {
         while (epoch < traffic.getEpoch(elapsedMicros)) {
             sampler = nextSampler.join();
@@ -73,11 +67,17 @@ final class ChannelSchedule {
         drawnCount = DRAW_BATCH_SIZE;
     }
 
+    /** The first channel always has its weight, so that the schedule advances through an epoch without activity. */
     private WeightedSampler createSampler(long samplerEpoch) {
+        long firstOffset = traffic.getEpochStart(samplerEpoch);
+        long limitOffset = traffic.getEpochStart(samplerEpoch + 1);
         double[] weights = new double[channels.length];
-        Arrays.setAll(
-                weights,
-                index -> traffic.getShare(channels[index].getMailboxIndex(), samplerEpoch) / channelsPerMailbox);
+        Arrays.setAll(weights, index -> {
+            Activity activity = channels[index].getActivity();
+            return activity.overlapsPeriod(firstOffset, limitOffset) || index == 0
+                    ? traffic.getShare(channels[index].getMailboxIndex(), samplerEpoch) * activity.trafficFraction()
+                    : 0;
+        });
         return new WeightedSampler(weights);
     }
 }

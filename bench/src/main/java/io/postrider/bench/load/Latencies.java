@@ -2,6 +2,7 @@ package io.postrider.bench.load;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
@@ -26,6 +27,28 @@ public record Latencies(byte[] compressed) {
         return histogram.getTotalCount() == 0
                 ? Double.NaN
                 : RunClock.toMillis(histogram.getValueAtPercentile(percentile));
+    }
+
+    /** Returns 0 if there is no sample. */
+    public long getMaxMicros() {
+        return decodeHistogram().getMaxValue();
+    }
+
+    /** Returns p50/p99/maximum in milliseconds. */
+    public String formatPercentiles() {
+        return getCount() == 0
+                ? "-"
+                : String.format(
+                        Locale.ROOT, "%.0f/%.0f/%.0f", getPercentileMs(50), getPercentileMs(99), getPercentileMs(100));
+    }
+
+    Latencies multiplyCounts(int factor) {
+        Histogram product = createHistogram();
+        decodeHistogram()
+                .recordedValues()
+                .forEach(value -> product.recordValueWithCount(
+                        value.getValueIteratedTo(), value.getCountAtValueIteratedTo() * factor));
+        return copyOf(product);
     }
 
     public Latencies mergeWith(Latencies other) {

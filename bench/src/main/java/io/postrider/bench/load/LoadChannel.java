@@ -6,12 +6,26 @@ import org.jspecify.annotations.Nullable;
 public abstract class LoadChannel {
     private final int id;
     private final int mailboxIndex;
+    private final Activity activity;
+    // Copies of the activity's offsets save a cache miss for each message.
+    private final long startOffset;
+    private final long endOffset;
     private long sequence;
+    private long lastIntendedMicros;
+    private boolean late;
+    private boolean finished;
     private int requestedOutputDigest;
     private volatile long lastOutputSequence;
     private int receivedOutputDigest;
 
     protected LoadChannel(int id, int mailboxIndex) {
+        this(id, mailboxIndex, Activity.ofEqualShare(1));
+    }
+
+    protected LoadChannel(int id, int mailboxIndex, Activity activity) {
+        this.activity = activity;
+        startOffset = activity.startOffset();
+        endOffset = activity.endOffset();
         this.id = id;
         this.mailboxIndex = mailboxIndex;
     }
@@ -52,8 +66,41 @@ public abstract class LoadChannel {
         return requestedOutputDigest == receivedOutputDigest;
     }
 
+    /** Returns whether the generator was once so far behind that this channel may have seemed silent. */
+    public final boolean wasLate() {
+        return late;
+    }
+
+    /** Returns whether the message numbered {@link #getSequence} announces that no more heartbeats follow. */
+    protected final boolean isFinished() {
+        return finished;
+    }
+
+    final Activity getActivity() {
+        return activity;
+    }
+
+    final boolean isActiveAt(long offset) {
+        return offset >= startOffset && offset < endOffset;
+    }
+
+    /** Returns the intended time of the latest message, or the start of the activity if that is later. */
+    final long getIdleSinceMicros(long phaseStartMicros) {
+        return Math.max(lastIntendedMicros, phaseStartMicros + startOffset);
+    }
+
+    final void markLate() {
+        late = true;
+    }
+
+    final void sendFinalMessage(long intendedMicros) {
+        finished = true;
+        sendNextMessage(intendedMicros, OutputRequest.NONE, null);
+    }
+
     final void sendNextMessage(long intendedMicros, OutputRequest output, @Nullable AckCallback callback) {
         sequence++;
+        lastIntendedMicros = intendedMicros;
         if (output != OutputRequest.NONE) {
             requestedOutputDigest = extendDigest(requestedOutputDigest, (int) sequence);
         }

@@ -3,15 +3,19 @@ package io.postrider.bench.load;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The open-loop load generator of every scenario. It knows the system under test only through its channels. */
 public final class LoadGenerator {
+    /** A mailbox with more messages per second than this is hot. */
+    private static final int MAX_ORDINARY_RATE = 1000;
+
     private final List<? extends List<? extends LoadChannel>> channelsByThread;
     private final Int2ObjectOpenHashMap<LoadChannel> channelsById = new Int2ObjectOpenHashMap<>();
     private final ZipfTraffic traffic;
-    private final int channelsPerMailbox;
+    private final long heartbeatMicros;
     private final MoveWindows moveWindows;
     private final SplittableRandom random;
     private final Gate gate;
@@ -21,22 +25,26 @@ public final class LoadGenerator {
     public LoadGenerator(
             List<? extends List<? extends LoadChannel>> channelsByThread,
             ZipfTraffic traffic,
-            int channelsPerMailbox,
+            long heartbeatMicros,
             long seed,
             Gate gate) {
         this.channelsByThread = channelsByThread.stream()
                 .filter(channels -> !channels.isEmpty())
                 .toList();
         this.traffic = traffic;
-        this.channelsPerMailbox = channelsPerMailbox;
+        this.heartbeatMicros = heartbeatMicros;
         this.gate = gate;
         moveWindows = new MoveWindows(traffic.getMailboxCount());
         random = new SplittableRandom(seed);
         channelsByThread.forEach(channels -> channels.forEach(channel -> channelsById.put(channel.getId(), channel)));
     }
 
-    public MoveWindows getMoveWindows() {
-        return moveWindows;
+    /** Records that a move of the mailbox starts now. A phase must be running. */
+    public MoveWindows.Window openMoveWindow(int mailboxIndex) {
+        PhaseRecorder recorder = Objects.requireNonNull(currentRecorder);
+        long nowMicros = RunClock.getMicros();
+        double share = traffic.getShare(mailboxIndex, traffic.getEpoch(nowMicros - recorder.startMicros));
+        return moveWindows.openWindow(mailboxIndex, nowMicros, share * recorder.phase.rate() > MAX_ORDINARY_RATE);
     }
 
     public ZipfTraffic getTraffic() {
@@ -46,17 +54,21 @@ public final class LoadGenerator {
     /** Starts a phase. The previous phase must have returned its result. */
     public RunningPhase startPhase(LoadPhase phase, LoadObserver observer) {
         List<ChannelSchedule> schedules = channelsByThread.stream()
-                .map(channels -> new ChannelSchedule(channels, traffic, channelsPerMailbox, random.split()))
+                .map(channels -> new ChannelSchedule(channels, traffic, random.split()))
+                .toList();
+        List<HeartbeatSchedule> heartbeats = channelsByThread.stream()
+                .map(channels -> new HeartbeatSchedule(channels, heartbeatMicros))
                 .toList();
         PhaseRecorder recorder = new PhaseRecorder(phase, RunClock.getMicros(), observer, gate);
         currentRecorder = recorder;
         List<BackgroundTask> senders = new ArrayList<>();
         for (ChannelSchedule schedule : schedules) {
             double stagger = (double) senders.size() / schedules.size();
-            SendLoop loop = new SendLoop(schedule, moveWindows, recorder, observer.needsEveryAck(), stagger);
+            SendLoop loop = new SendLoop(
+                    schedule, heartbeats.get(senders.size()), moveWindows, recorder, observer.needsEveryAck(), stagger);
             senders.add(BackgroundTask.start("sender-" + senders.size(), gate, _ -> loop.run()));
         }
-        return new RunningPhase(recorder, senders, gate);
+        return new RunningPhase(recorder, senders, observer, gate);
     }
 
     /** Records a committed output that reached a subscriber. One channel's outputs must not be reported concurrently. */
@@ -67,8 +79,7 @@ public final class LoadGenerator {
             gate.addViolation("output " + sequence + " of channel " + channelId + " is repeated, reordered or unknown");
             return;
         }
-        recorder.recordOutput(
-                intendedMicros, request, moveWindows.isMovingAt(channel.getMailboxIndex(), intendedMicros));
+        recorder.recordOutput(intendedMicros, request);
     }
 
     /** Checks, between phases, that each channel received exactly the outputs that it requested. */

@@ -9,6 +9,13 @@ public interface LoadObserver {
         return false;
     }
 
+    default int getIntervalSeconds() {
+        return 1;
+    }
+
+    /** Reports the progress of the interval that ended {@code endSecond} seconds after the start of the phase. */
+    default void onInterval(int endSecond, LoadInterval interval) {}
+
     default void onSend(LoadChannel channel, long sequence) {}
 
     default void onAck(LoadChannel channel, long sequence, long intendedMicros, long nowMicros) {}

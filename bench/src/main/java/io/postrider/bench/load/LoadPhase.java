@@ -1,7 +1,7 @@
 package io.postrider.bench.load;
 
 /**
- * A period of open-loop load: an unmeasured ramp, an unmeasured time at the full rate, and the measured window.
+ * A period of open-loop load: the warm-up, which is a ramp and a time at the full rate, and the measured window.
  *
  * @param rate messages per second, over all generator processes
  * @param outputInterval one message in this many requests an output
@@ -16,6 +16,16 @@ public record LoadPhase(int rate, int rampSeconds, int settleSeconds, int measur
     public static LoadPhase withWarmUp(int rate, int warmUpSeconds, int measuredSeconds, int outputInterval) {
         int rampSeconds = warmUpSeconds * 3 / 4;
         return new LoadPhase(rate, rampSeconds, warmUpSeconds - rampSeconds, measuredSeconds, outputInterval);
+    }
+
+    public LoadPhase withMeasuredSeconds(int seconds) {
+        return new LoadPhase(rate, rampSeconds, settleSeconds, seconds, outputInterval);
+    }
+
+    /** Shortens the ramp to {@code maxSeconds}, and keeps the length of the warm-up. */
+    public LoadPhase limitRamp(int maxSeconds) {
+        int seconds = Math.min(rampSeconds, maxSeconds);
+        return new LoadPhase(rate, seconds, getWarmUpSeconds() - seconds, measuredSeconds, outputInterval);
     }
 
     public int getWarmUpSeconds() {

@@ -1,7 +1,7 @@
 package io.postrider.bench.load;
 
 /**
- * The measurements of one phase. Latencies cover the messages whose intended send time is in the measured window.
+ * The measurements of one phase.
  *
  * @param sentCount messages sent in the whole phase
  * @param windowOutputCount regular outputs that arrived in the measured window
@@ -12,12 +12,17 @@ public record LoadResult(
         long sentCount,
         long windowOutputCount,
         boolean complete,
-        Latencies ackLatency,
-        Latencies outputLatency,
-        Latencies movingLatency) {
+        PeriodLatencies warmUp,
+        PeriodLatencies window) {
     private static final int MAX_BACKLOG_GROWTH_MS = 300;
     private static final int MAX_MEDIAN_MS = 1000;
     private static final int MAX_P99_MS = 3000;
+    private static final int MAX_LATENCY_MS = 10_000;
+
+    /** Returns the highest output latency of the warm-up and the window. */
+    public long getMaxLatencyMicros() {
+        return Math.max(warmUp.output().getMaxMicros(), window.output().getMaxMicros());
+    }
 
     /** Returns the messages handled in the window: each output stands for {@code outputInterval} of them. */
     public long getHandledCount() {
@@ -30,14 +35,17 @@ public record LoadResult(
 
     /** Returns the backlog that the window added, in milliseconds of the offered load. */
     public double getBacklogGrowthMs() {
-        return 1000.0 * phase.measuredSeconds() * (1 - (double) windowOutputCount / outputLatency.getCount());
+        return 1000.0
+                * phase.measuredSeconds()
+                * (1 - (double) windowOutputCount / window.output().getCount());
     }
 
     public boolean isSustained() {
         return complete
                 && getBacklogGrowthMs() <= MAX_BACKLOG_GROWTH_MS
-                && outputLatency.getPercentileMs(50) < MAX_MEDIAN_MS
-                && outputLatency.getPercentileMs(99) < MAX_P99_MS;
+                && window.output().getPercentileMs(50) < MAX_MEDIAN_MS
+                && window.output().getPercentileMs(99) < MAX_P99_MS
+                && window.output().getPercentileMs(100) < MAX_LATENCY_MS;
     }
 
     public void addFigures(Report report) {
@@ -46,13 +54,8 @@ public record LoadResult(
                 .addFigure("durationSeconds", phase.measuredSeconds())
                 .addFigure("messageCount", sentCount)
                 .addFigure("handledPerSecond", getHandledPerSecond())
-                .addFigure("sustained", isSustained())
-                .addFigure("ackP50Ms", ackLatency.getPercentileMs(50))
-                .addFigure("ackP99Ms", ackLatency.getPercentileMs(99))
-                .addFigure("latencyP50Ms", outputLatency.getPercentileMs(50))
-                .addFigure("latencyP99Ms", outputLatency.getPercentileMs(99))
-                .addFigure("latencyMaxMs", outputLatency.getPercentileMs(100))
-                .addFigure("latencySampleCount", outputLatency.getCount());
+                .addFigure("sustained", isSustained());
+        window.addFigures(report);
     }
 
     /** Combines the results of two processes that ran the same phase on different channels. */
@@ -62,8 +65,7 @@ public record LoadResult(
                 sentCount + other.sentCount,
                 windowOutputCount + other.windowOutputCount,
                 complete && other.complete,
-                ackLatency.mergeWith(other.ackLatency),
-                outputLatency.mergeWith(other.outputLatency),
-                movingLatency.mergeWith(other.movingLatency));
+                warmUp.mergeWith(other.warmUp),
+                window.mergeWith(other.window));
     }
 }

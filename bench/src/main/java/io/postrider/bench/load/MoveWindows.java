@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent periods in which each mailbox was moving, from the call that moves it until that call returns. */
 public final class MoveWindows {
-    /** Older windows are dropped. An output that takes longer than this is not attributed to a move. */
+    /** Older windows are dropped. A message that is sent this late is not attributed to a move. */
     private static final long RETENTION_MICROS = 120 * RunClock.SECOND;
 
     private final AtomicReferenceArray<@Nullable Window> latestWindows;
@@ -13,12 +13,18 @@ public final class MoveWindows {
     /** One move. The moves of a mailbox must not overlap. */
     public static final class Window {
         private final long startMicros;
+        private final boolean hot;
         private volatile long endMicros = Long.MAX_VALUE;
         private volatile @Nullable Window previous;
 
-        private Window(long startMicros, @Nullable Window previous) {
+        private Window(long startMicros, boolean hot, @Nullable Window previous) {
+            this.hot = hot;
             this.startMicros = startMicros;
             this.previous = previous;
+        }
+
+        boolean isHot() {
+            return hot;
         }
 
         public void closeAt(long nowMicros) {
@@ -26,12 +32,12 @@ public final class MoveWindows {
         }
     }
 
-    public MoveWindows(int mailboxCount) {
+    MoveWindows(int mailboxCount) {
         latestWindows = new AtomicReferenceArray<>(mailboxCount);
     }
 
-    public Window openWindow(int mailboxIndex, long nowMicros) {
-        Window opened = new Window(nowMicros, latestWindows.get(mailboxIndex));
+    Window openWindow(int mailboxIndex, long nowMicros, boolean hot) {
+        Window opened = new Window(nowMicros, hot, latestWindows.get(mailboxIndex));
         for (Window window = opened; window != null; window = window.previous) {
             Window previous = window.previous;
             if (previous != null && previous.endMicros < nowMicros - RETENTION_MICROS) {
@@ -42,11 +48,16 @@ public final class MoveWindows {
         return opened;
     }
 
-    public boolean isMovingAt(int mailboxIndex, long timeMicros) {
+    /**
+     * Returns the move that a message at {@code timeMicros} meets: one that is in progress, or that ended after
+     * {@code idleSinceMicros}, so that the sender may still have the old location.
+     */
+    @Nullable
+    Window findWindow(int mailboxIndex, long idleSinceMicros, long timeMicros) {
         Window window = latestWindows.get(mailboxIndex);
         while (window != null && window.startMicros > timeMicros) {
             window = window.previous;
         }
-        return window != null && timeMicros <= window.endMicros;
+        return window != null && idleSinceMicros <= window.endMicros ? window : null;
     }
 }

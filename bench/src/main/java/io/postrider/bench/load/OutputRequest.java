@@ -5,6 +5,10 @@ public enum OutputRequest {
     NONE,
     /** One of the workload's evenly spaced outputs. */
     REGULAR,
-    /** An additional sample of the latency during a move, which counts toward no other figure. */
-    MOVE_SAMPLE
+    /** A regular output of a message that meets the move of a hot mailbox. */
+    REGULAR_IN_HOT_MOVE,
+    /** A regular output of a message that meets the move of an ordinary mailbox. */
+    REGULAR_IN_ORDINARY_MOVE,
+    /** The output of any other message that meets such a move. It counts toward no other figure. */
+    ADDITIONAL_IN_ORDINARY_MOVE
 }

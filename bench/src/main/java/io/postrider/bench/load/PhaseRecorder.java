@@ -1,6 +1,5 @@
 package io.postrider.bench.load;
 
-import java.util.Locale;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +12,10 @@ final class PhaseRecorder {
 
     private final LoadObserver observer;
     private final Gate gate;
-    private final Histogram ackLatency = Latencies.createHistogram();
-    private final Histogram outputLatency = Latencies.createHistogram();
-    private final Histogram movingLatency = Latencies.createHistogram();
-    private final Histogram recentAckLatency = Latencies.createHistogram();
-    private final Histogram recentOutputLatency = Latencies.createHistogram();
+    private final PeriodLatencies.Histograms warmUp = new PeriodLatencies.Histograms();
+    private final PeriodLatencies.Histograms window = new PeriodLatencies.Histograms();
+    private Histogram recentAckLatency = Latencies.createHistogram();
+    private Histogram recentOutputLatency = Latencies.createHistogram();
     private long recentMaxMovingMicros;
     private long recentSentCount;
     private long recentMaxLagMicros;
@@ -72,13 +70,11 @@ final class PhaseRecorder {
         }
         long nowMicros = RunClock.getMicros();
         recentAckLatency.recordValue(nowMicros - intendedMicros);
-        if (intendedMicros >= windowStartMicros) {
-            ackLatency.recordValue(nowMicros - intendedMicros);
-        }
+        selectPeriod(intendedMicros).ack.recordValue(nowMicros - intendedMicros);
         observer.onAck(channel, sequence, intendedMicros, nowMicros);
     }
 
-    synchronized void recordOutput(long intendedMicros, OutputRequest request, boolean moving) {
+    synchronized void recordOutput(long intendedMicros, OutputRequest request) {
         if (intendedMicros < startMicros) {
             // The phase that requested it has already reported itself incomplete.
             return;
@@ -86,18 +82,15 @@ final class PhaseRecorder {
         pendingCount--;
         long nowMicros = RunClock.getMicros();
         long latencyMicros = nowMicros - intendedMicros;
-        boolean measured = intendedMicros >= windowStartMicros;
-        if (moving) {
+        PeriodLatencies.Histograms period = selectPeriod(intendedMicros);
+        if (request != OutputRequest.REGULAR) {
             recentMaxMovingMicros = Math.max(recentMaxMovingMicros, latencyMicros);
-            if (measured) {
-                movingLatency.recordValue(latencyMicros);
-            }
+            (request == OutputRequest.REGULAR_IN_HOT_MOVE ? period.hotMoving : period.ordinaryMoving)
+                    .recordValue(latencyMicros);
         }
-        if (request == OutputRequest.REGULAR) {
+        if (request != OutputRequest.ADDITIONAL_IN_ORDINARY_MOVE) {
             recentOutputLatency.recordValue(latencyMicros);
-            if (measured) {
-                outputLatency.recordValue(latencyMicros);
-            }
+            period.output.recordValue(latencyMicros);
             if (nowMicros >= windowStartMicros && nowMicros < windowEndMicros) {
                 windowOutputCount++;
             }
@@ -110,48 +103,49 @@ final class PhaseRecorder {
         return pendingCount;
     }
 
-    /** Describes the time since the previous call. */
-    synchronized String takeTimelineLine() {
-        long second = Math.round((RunClock.getMicros() - windowStartMicros) / 1e6);
-        String line = String.format(
-                Locale.ROOT,
-                "%-7s %4ds sent=%-8d handled=%-8d ackP99=%-7.1f p50=%-7.1f p99=%-7.1f max=%-7.1f movingMax=%-7.1f"
-                        + " senderLag=%.1f",
-                second <= 0 ? "warm-up" : second <= getMeasuredSeconds() ? "measure" : "drain",
-                second,
-                recentSentCount,
-                recentOutputLatency.getTotalCount() * phase.outputInterval(),
-                RunClock.toMillis(recentAckLatency.getValueAtPercentile(99)),
-                RunClock.toMillis(recentOutputLatency.getValueAtPercentile(50)),
-                RunClock.toMillis(recentOutputLatency.getValueAtPercentile(99)),
-                RunClock.toMillis(recentOutputLatency.getMaxValue()),
-                RunClock.toMillis(recentMaxMovingMicros),
-                RunClock.toMillis(recentMaxLagMicros));
-        recentAckLatency.reset();
-        recentOutputLatency.reset();
-        recentSentCount = 0;
-        recentMaxMovingMicros = 0;
-        recentMaxLagMicros = 0;
-        return line;
+    /** Returns what happened since the previous call. The histograms are compressed outside the lock. */
+    LoadInterval takeInterval() {
+        Histogram ackLatency;
+        Histogram outputLatency;
+        long messageCount;
+        long maxMovingMicros;
+        long maxLagMicros;
+        synchronized (this) {
+            ackLatency = recentAckLatency;
+            outputLatency = recentOutputLatency;
+            messageCount = recentSentCount;
+            maxMovingMicros = recentMaxMovingMicros;
+            maxLagMicros = recentMaxLagMicros;
+            recentAckLatency = new Histogram(ackLatency);
+            recentOutputLatency = new Histogram(outputLatency);
+            recentSentCount = 0;
+            recentMaxMovingMicros = 0;
+            recentMaxLagMicros = 0;
+        }
+        return new LoadInterval(
+                messageCount,
+                Latencies.copyOf(ackLatency),
+                Latencies.copyOf(outputLatency),
+                maxMovingMicros,
+                maxLagMicros);
     }
 
-    private int getMeasuredSeconds() {
-        return (int) ((windowEndMicros - windowStartMicros) / RunClock.SECOND);
+    /** Returns the phase with the length that its window has after {@link RunningPhase#endWindow}. */
+    LoadPhase getActualPhase() {
+        return phase.withMeasuredSeconds((int) ((windowEndMicros - windowStartMicros) / RunClock.SECOND));
     }
 
     synchronized LoadResult createResult() {
         return new LoadResult(
-                new LoadPhase(
-                        phase.rate(),
-                        phase.rampSeconds(),
-                        phase.settleSeconds(),
-                        getMeasuredSeconds(),
-                        phase.outputInterval()),
+                getActualPhase(),
                 sentCount,
                 windowOutputCount,
                 !failed && pendingCount == 0,
-                Latencies.copyOf(ackLatency),
-                Latencies.copyOf(outputLatency),
-                Latencies.copyOf(movingLatency));
+                warmUp.copyLatencies(),
+                window.copyLatencies());
+    }
+
+    private PeriodLatencies.Histograms selectPeriod(long intendedMicros) {
+        return intendedMicros < windowStartMicros ? warmUp : window;
     }
 }

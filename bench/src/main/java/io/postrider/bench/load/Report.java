@@ -45,6 +45,11 @@ public final class Report {
         return this;
     }
 
+    /** Returns false if the top-level figure {@code sustained} is false. */
+    public synchronized boolean isSustained() {
+        return figures.path("sustained").asBoolean(true);
+    }
+
     /** Returns a new nested object. */
     public synchronized Report addSection(String key) {
         return new Report(figures.putObject(key));

@@ -11,12 +11,15 @@ public final class RunningPhase {
     private final List<BackgroundTask> senders;
     private final BackgroundTask timeline;
 
-    RunningPhase(PhaseRecorder recorder, List<BackgroundTask> senders, Gate gate) {
+    RunningPhase(PhaseRecorder recorder, List<BackgroundTask> senders, LoadObserver observer, Gate gate) {
         this.recorder = recorder;
         this.senders = senders;
         timeline = BackgroundTask.start("timeline", gate, task -> {
-            for (int second = 1; task.sleepUntil(recorder.startMicros + second * RunClock.SECOND); second++) {
-                Progress.printLine("%s", recorder.takeTimelineLine());
+            int step = observer.getIntervalSeconds();
+            for (int second = step; task.sleepUntil(recorder.startMicros + second * RunClock.SECOND); second += step) {
+                LoadInterval interval = recorder.takeInterval();
+                Progress.printLine("%s", interval.formatLine(recorder.getActualPhase(), second, step));
+                observer.onInterval(second, interval);
             }
         });
     }
@@ -41,7 +44,7 @@ public final class RunningPhase {
         return recorder.getLastSendMicros();
     }
 
-    /** Ends an open-ended window after a whole number of seconds, within the next two. */
+    /** Ends the window after a whole number of seconds, within the next two. */
     public void endWindow() {
         long elapsedMicros = RunClock.getMicros() - recorder.windowStartMicros;
         recorder.windowEndMicros = recorder.windowStartMicros + (Math.round(elapsedMicros / 1e6) + 1) * RunClock.SECOND;

@@ -1,6 +1,6 @@
 package io.postrider.bench.load;
 
-import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one thread's share of a phase. The schedule depends only on the seed, never on the system's responses. */
 final class SendLoop implements Runnable {
@@ -11,22 +11,22 @@ final class SendLoop implements Runnable {
     private static final long OVERRUN_MICROS = 2 * RunClock.SECOND;
 
     private static final int ACK_SAMPLES_PER_SECOND = 5000;
-    /** Moving mailboxes are sampled as densely as if the whole load had this many outputs per second. */
-    private static final double MOVING_OUTPUTS_PER_SECOND = 20_000;
 
     private final ChannelSchedule schedule;
+    private final HeartbeatSchedule heartbeats;
     private final MoveWindows moveWindows;
     private final PhaseRecorder recorder;
-    private final SplittableRandom samplingRandom;
+
     private final int outputInterval;
     private final int ackInterval;
-    private final double moveSampleProbability;
+    private double messageOffset;
     private int messagesUntilOutput;
     private int messagesUntilAck = 1;
 
     /** {@code stagger}, from 0 to 1, offsets this thread's outputs from those of the other threads. */
     SendLoop(
             ChannelSchedule schedule,
+            HeartbeatSchedule heartbeats,
             MoveWindows moveWindows,
             PhaseRecorder recorder,
             boolean samplesEveryAck,
@@ -34,40 +34,53 @@ final class SendLoop implements Runnable {
         this.schedule = schedule;
         this.moveWindows = moveWindows;
         this.recorder = recorder;
-        samplingRandom = schedule.splitRandom();
+        this.heartbeats = heartbeats;
         int rate = recorder.phase.rate();
         outputInterval = recorder.phase.outputInterval();
         ackInterval = samplesEveryAck ? 1 : Math.max(1, rate / ACK_SAMPLES_PER_SECOND);
-        moveSampleProbability = MOVING_OUTPUTS_PER_SECOND / rate - 1.0 / outputInterval;
+
         messagesUntilOutput = 1 + (int) (stagger * outputInterval);
     }
 
     @Override
     public void run() {
-        double offset = 0;
-        while (recorder.startMicros + (long) offset < recorder.windowEndMicros) {
+        while (getDueMicros() < recorder.windowEndMicros) {
             long nowMicros = RunClock.getMicros();
-            long dueMicros = recorder.startMicros + (long) offset;
             if (nowMicros > recorder.windowEndMicros + OVERRUN_MICROS) {
                 recorder.recordUnsentMessages();
-                return;
-            } else if (dueMicros > nowMicros) {
-                RunClock.sleepUntil(Math.max(dueMicros, nowMicros + MIN_SLEEP_MICROS));
+                break;
+            } else if (getDueMicros() > nowMicros) {
+                RunClock.sleepUntil(Math.max(getDueMicros(), nowMicros + MIN_SLEEP_MICROS));
             } else {
-                offset = sendBatch(offset, Math.min(recorder.windowEndMicros, nowMicros + 1) - recorder.startMicros);
+                sendBatch(Math.min(recorder.windowEndMicros, nowMicros + 1));
             }
         }
+        sendFinalMessages();
     }
 
-    /** Sends messages due from {@code firstOffset} until {@code limitOffset}, and returns the next one's offset. */
-    private double sendBatch(double firstOffset, long limitOffset) {
-        double offset = firstOffset;
+    private long getDueMicros() {
+        return recorder.startMicros + (long) Math.min(messageOffset, heartbeats.getNextOffset());
+    }
+
+    private long getElapsedMicros() {
+        return RunClock.getMicros() - recorder.startMicros;
+    }
+
+    /** Sends messages and heartbeats that are due before {@code limitMicros}. */
+    private void sendBatch(long limitMicros) {
         long intendedMicros = 0;
         int messageCount = 0;
         int outputCount = 0;
-        while (offset < limitOffset && messageCount < MAX_BATCH_SIZE) {
-            intendedMicros = recorder.startMicros + (long) offset;
-            LoadChannel channel = schedule.drawChannel((long) offset);
+        for (long dueMicros = getDueMicros();
+                dueMicros < limitMicros && messageCount < MAX_BATCH_SIZE;
+                dueMicros = getDueMicros()) {
+            intendedMicros = dueMicros;
+            LoadChannel channel = messageOffset <= heartbeats.getNextOffset()
+                    ? drawChannel()
+                    : heartbeats.visitChannel(getElapsedMicros());
+            if (channel == null) {
+                continue;
+            }
             OutputRequest output = chooseOutput(channel, intendedMicros);
             LoadChannel.AckCallback callback = null;
             if (--messagesUntilAck == 0) {
@@ -77,20 +90,44 @@ final class SendLoop implements Runnable {
             channel.sendNextMessage(intendedMicros, output, callback);
             messageCount++;
             outputCount += output == OutputRequest.NONE ? 0 : 1;
-            offset += 1e6 / (recorder.phase.getRateAt(offset) * schedule.getTrafficShare());
         }
         recorder.recordSends(messageCount, outputCount, intendedMicros);
-        return offset;
     }
 
+    /** Returns null if the drawn device is silent or at another site. */
+    private @Nullable LoadChannel drawChannel() {
+        long offset = (long) messageOffset;
+        LoadChannel channel = schedule.drawChannel(offset);
+        messageOffset += 1e6 / (recorder.phase.getRateAt(messageOffset) * schedule.getTrafficShare());
+        return channel.isActiveAt(offset) ? channel : null;
+    }
+
+    /** Takes one heartbeat period, because a burst would delay the last messages of the window. */
+    private void sendFinalMessages() {
+        for (int count = 0; count < heartbeats.getChannelCount(); count++) {
+            long dueMicros = recorder.startMicros + (long) heartbeats.getNextOffset();
+            if (dueMicros > RunClock.getMicros()) {
+                RunClock.sleepUntil(dueMicros + MIN_SLEEP_MICROS);
+            }
+            LoadChannel channel = heartbeats.takeChannel(getElapsedMicros());
+            if (channel.getActivity().endOffset() == Activity.NO_END) {
+                channel.sendFinalMessage(dueMicros);
+                recorder.recordSends(1, 0, dueMicros);
+            }
+        }
+    }
+
+    /** A hot mailbox gets no additional outputs, because they would be a considerable part of its load. */
     private OutputRequest chooseOutput(LoadChannel channel, long intendedMicros) {
-        if (--messagesUntilOutput == 0) {
-            messagesUntilOutput = outputInterval;
+        MoveWindows.Window move = moveWindows.findWindow(
+                channel.getMailboxIndex(), channel.getIdleSinceMicros(recorder.startMicros), intendedMicros);
+        if (--messagesUntilOutput > 0) {
+            return move == null || move.isHot() ? OutputRequest.NONE : OutputRequest.ADDITIONAL_IN_ORDINARY_MOVE;
+        }
+        messagesUntilOutput = outputInterval;
+        if (move == null) {
             return OutputRequest.REGULAR;
         }
-        boolean sampled = moveSampleProbability > 0
-                && samplingRandom.nextDouble() < moveSampleProbability
-                && moveWindows.isMovingAt(channel.getMailboxIndex(), intendedMicros);
-        return sampled ? OutputRequest.MOVE_SAMPLE : OutputRequest.NONE;
+        return move.isHot() ? OutputRequest.REGULAR_IN_HOT_MOVE : OutputRequest.REGULAR_IN_ORDINARY_MOVE;
     }
 }

@@ -33,6 +33,7 @@ public final class Groups {
         // Like the console's defineGroup, this declares only the handlers that exist.
         int handlerMask = Handler.ATTACH.getMask()
                 | Handler.MESSAGE.getMask()
+                | (source.contains("onTimer(") ? Handler.TIMER.getMask() : 0)
                 | (source.contains("onArrival(") ? Handler.ARRIVAL.getMask() : 0)
                 | (source.contains("onFailover(") ? Handler.FAILOVER.getMask() : 0);
         GroupCode.Language language =

@@ -9,6 +9,8 @@ import io.postrider.protocol.model.Target;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The names and home locations of a workload's mailboxes. Mailbox {@code i} belongs to simulated site
@@ -59,24 +61,34 @@ public record Layout(
         return locations.get((siteIndex + distance) % locations.size());
     }
 
-    private List<MailboxSpec> listStageSpecs(int stage, List<GroupSpec> groups) {
+    private List<MailboxSpec> listStageSpecs(
+            int stage, IntFunction<List<GroupSpec>> listGroups, IntUnaryOperator getSite) {
         List<MailboxSpec> specs = new ArrayList<>();
         for (int index = 0; index < mailboxCount; index++) {
-            specs.add(
-                    new MailboxSpec(getStagePrefix(stage) + index, getLocation(getSiteIndex(index), 0), groups, null));
+            specs.add(new MailboxSpec(
+                    getStagePrefix(stage) + index,
+                    getLocation(getSite.applyAsInt(index), 0),
+                    listGroups.apply(index),
+                    null));
         }
         return specs;
     }
 
     /** Creates the output mailboxes, the relays, and the rigs' mailboxes with {@code groups}. */
     public void createMailboxes(PostriderClient client, List<GroupSpec> groups) {
-        List<MailboxSpec> specs = listStageSpecs(chainLength, groups);
+        createMailboxes(client, _ -> groups, this::getSiteIndex);
+    }
+
+    /** The functions map the index of a rig's mailbox to its groups, and to the simulated site at which it starts. */
+    public void createMailboxes(
+            PostriderClient client, IntFunction<List<GroupSpec>> listGroups, IntUnaryOperator getInitialSite) {
+        List<MailboxSpec> specs = listStageSpecs(chainLength, listGroups, getInitialSite);
         for (int index = 0; index < outputCount; index++) {
             specs.add(new MailboxSpec(getOutputPrefix() + index, getLocation(index, 0), List.of(), null));
         }
         for (int stage = 0; stage < chainLength; stage++) {
             GroupSpec relay = Groups.defineGroup("relay", Map.of("nextPrefix", getStagePrefix(stage + 1)));
-            specs.addAll(listStageSpecs(stage, List.of(relay)));
+            specs.addAll(listStageSpecs(stage, _ -> List.of(relay), this::getSiteIndex));
         }
         long startMicros = RunClock.getMicros();
         client.createMailboxes(specs).join();

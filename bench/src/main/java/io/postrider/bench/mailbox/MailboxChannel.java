@@ -21,12 +21,18 @@ public abstract class MailboxChannel extends LoadChannel implements Acknowledgem
     private volatile @Nullable ArrayDeque<AckSample> ackSamples;
 
     /** What a channel needs from {@link MailboxLoad}. The channels of one thread share {@code writer} and {@code random}. */
-    public record Context(int device, int mailboxIndex, Channel handle, ValueWriter writer, SplittableRandom random) {}
+    public record Context(
+            int device,
+            int mailboxIndex,
+            DeviceSpec spec,
+            Channel handle,
+            ValueWriter writer,
+            SplittableRandom random) {}
 
     private record AckSample(long sequence, AckCallback callback) {}
 
     protected MailboxChannel(Context context) {
-        super(context.device(), context.mailboxIndex());
+        super(context.device(), context.mailboxIndex(), context.spec().activity());
         handle = context.handle();
         writer = context.writer();
     }

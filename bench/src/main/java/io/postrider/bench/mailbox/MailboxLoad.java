@@ -5,43 +5,31 @@ import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Futures;
 import io.postrider.bench.load.LoadGenerator;
 import io.postrider.bench.load.RunClock;
-import io.postrider.client.Channel;
-import io.postrider.client.PostriderClient;
-import io.postrider.client.Sender;
-import io.postrider.client.SenderOptions;
-import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.value.ValueReader;
-import io.postrider.protocol.value.ValueWriter;
-import io.postrider.protocol.value.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Connects a load generator to existing mailboxes: the clients, senders and subscribers of a range of sites. */
 public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseable {
     private static final int POLL_TIMEOUT_MS = 500;
     private static final long ACKNOWLEDGE_PERIOD_MICROS = RunClock.SECOND;
-    private static final int READ_BATCH_SIZE = 100_000;
 
     private final LoadContext context;
     private final Layout layout;
     private final int[] mailboxIndexes;
-    private final Int2ObjectOpenHashMap<C> channelsByDevice = new Int2ObjectOpenHashMap<>();
-    private final List<PostriderClient> senderClients = new ArrayList<>();
-    private final List<Sender> senders = new ArrayList<>();
+    private final Int2ObjectOpenHashMap<List<C>> channelsByMailbox = new Int2ObjectOpenHashMap<>();
+    private final List<SenderPool> pools = new ArrayList<>();
     private final List<BackgroundTask> subscribers = new ArrayList<>();
     private final LoadGenerator generator;
 
@@ -51,14 +39,11 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
         mailboxIndexes = IntStream.range(0, layout.mailboxCount())
                 .filter(index -> sites.containsSite(layout.getSiteIndex(index)))
                 .toArray();
-        List<CompletableFuture<Void>> openings = new ArrayList<>();
-        List<List<C>> channelsByThread = IntStream.range(0, context.threadCount())
-                .mapToObj(threadIndex -> openChannels(threadIndex, workload, openings))
-                .toList();
+        List<List<C>> channelsByThread = createChannels(sites, workload);
         generator = new LoadGenerator(
                 channelsByThread,
                 workload.createTraffic(),
-                layout.devicesPerMailbox(),
+                workload.getHeartbeatMicros(),
                 context.seed() + sites.first(),
                 context.gate());
         for (int index = sites.first(); index <= Math.min(sites.last(), layout.outputCount() - 1); index++) {
@@ -68,7 +53,7 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
                     layout.getOutputPrefix() + index,
                     message -> workload.readOutput(reader.reset(message.body().bytes()), generator)));
         }
-        Futures.joinAll(openings.stream());
+        Futures.joinAll(pools.stream().flatMap(SenderPool::openInitialChannels));
         waitUntilHandled();
     }
 
@@ -105,30 +90,32 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
         return layout;
     }
 
-    /** Returns the indexes of the mailboxes of this process's sites. */
+    /** Returns the indexes of the mailboxes whose home is one of this process's sites. */
     public int[] copyMailboxIndexes() {
         return mailboxIndexes.clone();
     }
 
-    /** Returns the channels of a mailbox in the order of their slots. */
-    public List<C> listChannels(int mailboxIndex) {
-        return IntStream.range(0, layout.devicesPerMailbox())
-                .mapToObj(slot -> Objects.requireNonNull(channelsByDevice.get(layout.getDevice(mailboxIndex, slot))))
-                .toList();
+    /** Returns the indexes of all mailboxes to which this process sends. */
+    public int[] listAddressedIndexes() {
+        return channelsByMailbox.keySet().intStream().sorted().toArray();
     }
 
-    /** Returns the index of the sender thread, and so of the client, that serves {@code device}. */
+    /** Returns this process's channels of a mailbox in the order of their slots. */
+    public List<C> listChannels(int mailboxIndex) {
+        return Objects.requireNonNull(channelsByMailbox.get(mailboxIndex));
+    }
+
+    /** Returns the index of the sender thread, and so of the client, that serves {@code device} at its home site. */
     public int getThreadIndex(int device) {
-        int slot = device / layout.mailboxCount();
-        return (layout.getSiteIndex(device % layout.mailboxCount()) + slot) % context.threadCount();
+        return getThreadIndex(layout.getSiteIndex(device % layout.mailboxCount()), device / layout.mailboxCount());
     }
 
     /** Waits until every message sent so far is handled by every group, and checks the outputs. */
     public void waitUntilHandled() {
-        Futures.joinAll(senders.stream().map(Sender::flush));
+        Futures.joinAll(pools.stream().flatMap(SenderPool::flushSenders));
         for (int stage = 0; stage <= layout.chainLength(); stage++) {
             context.client()
-                    .waitUntilHandled(selectMailboxes(stage, mailboxIndexes))
+                    .waitUntilHandled(selectMailboxes(stage, listAddressedIndexes()))
                     .join();
         }
         generator.checkOutputs();
@@ -136,32 +123,15 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
 
     /** Compares each mailbox's briefcase of {@code group} with the value computed from the mailbox's channels. */
     public void checkBriefcases(String group, Function<List<C>, Map<String, ?>> computeExpected) {
-        for (int start = 0; start < mailboxIndexes.length; start += READ_BATCH_SIZE) {
-            int[] batch =
-                    Arrays.copyOfRange(mailboxIndexes, start, Math.min(mailboxIndexes.length, start + READ_BATCH_SIZE));
-            Map<String, EncodedValue> briefcases = context.client()
-                    .getBriefcases(selectMailboxes(layout.chainLength(), batch), group)
-                    .join();
-            for (int mailboxIndex : batch) {
-                String mailbox = layout.getMailbox(mailboxIndex);
-                EncodedValue briefcase = briefcases.get(mailbox);
-                Object actual = briefcase == null ? null : briefcase.decode();
-                // The round trip gives each number the Java type that a decoded briefcase has.
-                Object expected = Values.decode(Values.encode(computeExpected.apply(listChannels(mailboxIndex))));
-                if (!Objects.equals(actual, expected)) {
-                    context.gate()
-                            .addViolation("briefcase of group %s on %s is %.300s; expected %.300s"
-                                    .formatted(group, mailbox, actual, expected));
-                }
-            }
-        }
+        new BriefcaseReader(context.client(), layout::getMailbox, context.gate())
+                .compareBriefcases(mailboxIndexes, group, index -> computeExpected.apply(listChannels(index)));
     }
 
     @Override
     public void close() {
         subscribers.forEach(BackgroundTask::requestStop);
         subscribers.forEach(BackgroundTask::close);
-        senderClients.forEach(PostriderClient::abort);
+        pools.forEach(SenderPool::close);
     }
 
     private Selector selectMailboxes(int stage, int[] indexes) {
@@ -170,44 +140,29 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
                 Arrays.stream(indexes).mapToObj(index -> stagePrefix + index).toList());
     }
 
-    /** Opens one sender per site and slot, so that each device of a mailbox has its own channel. */
-    private List<C> openChannels(int threadIndex, Workload<C> workload, List<CompletableFuture<Void>> openings) {
-        Collection<List<Integer>> mailboxesBySite = Arrays.stream(mailboxIndexes)
-                .boxed()
-                .collect(Collectors.groupingBy(layout::getSiteIndex))
-                .values();
-        PostriderClient client = PostriderClient.connect(context.clusterFile());
-        senderClients.add(client);
-        ValueWriter writer = new ValueWriter();
-        SplittableRandom random = new SplittableRandom(context.seed() - threadIndex - 1);
-        List<C> channels = new ArrayList<>();
-        for (int slot = 0; slot < layout.devicesPerMailbox(); slot++) {
-            for (List<Integer> siteMailboxes : mailboxesBySite) {
-                if (getThreadIndex(layout.getDevice(siteMailboxes.getFirst(), slot)) != threadIndex) {
-                    continue;
-                }
-                Sender sender = openSender(client, layout.getSiteIndex(siteMailboxes.getFirst()));
-                senders.add(sender);
-                List<String> names = new ArrayList<>();
-                for (int mailboxIndex : siteMailboxes) {
-                    Channel handle = sender.getChannel(layout.getStagePrefix(0) + mailboxIndex);
-                    int device = layout.getDevice(mailboxIndex, slot);
-                    C channel = workload.createChannel(
-                            new MailboxChannel.Context(device, mailboxIndex, handle, writer, random));
-                    handle.setListener(channel);
-                    names.add(handle.getMailbox());
-                    channels.add(channel);
-                    channelsByDevice.put(device, channel);
-                }
-                openings.add(sender.openChannels(names));
-            }
-        }
-        return channels;
+    private int getThreadIndex(int siteIndex, int slot) {
+        return (siteIndex + slot) % context.threadCount();
     }
 
-    private Sender openSender(PostriderClient client, int siteIndex) {
-        String site =
-                Objects.requireNonNullElse(layout.getLocation(siteIndex, 0).site(), "");
-        return client.openSender(SenderOptions.DEFAULT.withSite(site)).join();
+    private List<List<C>> createChannels(SiteRange sites, Workload<C> workload) {
+        List<List<C>> channelsByThread = new ArrayList<>();
+        for (int threadIndex = 0; threadIndex < context.threadCount(); threadIndex++) {
+            pools.add(new SenderPool(context.clusterFile(), layout, context.seed() - threadIndex - 1));
+            channelsByThread.add(new ArrayList<>());
+        }
+        for (int mailboxIndex = 0; mailboxIndex < layout.mailboxCount(); mailboxIndex++) {
+            List<C> channels = new ArrayList<>();
+            for (DeviceSpec device : workload.listDevices(layout, mailboxIndex)) {
+                if (sites.containsSite(device.siteIndex())) {
+                    int threadIndex = getThreadIndex(device.siteIndex(), device.slot());
+                    channels.add(pools.get(threadIndex).createChannel(mailboxIndex, device, workload));
+                    channelsByThread.get(threadIndex).add(channels.getLast());
+                }
+            }
+            if (!channels.isEmpty()) {
+                channelsByMailbox.put(mailboxIndex, List.copyOf(channels));
+            }
+        }
+        return channelsByThread;
     }
 }

@@ -1,12 +1,28 @@
 package io.postrider.bench.mailbox;
 
+import io.postrider.bench.load.Activity;
 import io.postrider.bench.load.LoadGenerator;
 import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.protocol.value.ValueReader;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The messages and outputs of a benchmark. */
 public interface Workload<C extends MailboxChannel> {
     ZipfTraffic createTraffic();
+
+    /** Returns the senders of a mailbox at all sites, in the order of their slots. */
+    default List<DeviceSpec> listDevices(Layout layout, int mailboxIndex) {
+        Activity activity = Activity.ofEqualShare(layout.devicesPerMailbox());
+        return IntStream.range(0, layout.devicesPerMailbox())
+                .mapToObj(slot -> new DeviceSpec(slot, layout.getSiteIndex(mailboxIndex), activity))
+                .toList();
+    }
+
+    /** Returns the period of the devices that send heartbeats. */
+    default long getHeartbeatMicros() {
+        return 0;
+    }
 
     C createChannel(MailboxChannel.Context context);
 

@@ -68,7 +68,7 @@ public final class PeerBenchmark {
         Trial worst = Collections.max(
                 trials.subList(trials.size() - RateSearch.REPEAT_COUNT, trials.size()),
                 Comparator.comparingDouble(
-                        trial -> trial.result().outputLatency().getPercentileMs(99)));
+                        trial -> trial.result().window().output().getPercentileMs(99)));
         worst.addFigures(report);
         trials.forEach(trial -> trial.addFigures(report.addRow("trials")));
         return worst.result();

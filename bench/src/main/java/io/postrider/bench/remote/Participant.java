@@ -1,70 +1,85 @@
 package io.postrider.bench.remote;
 
-import io.postrider.bench.campaign.Campaign;
-import io.postrider.bench.campaign.CampaignPlan;
-import io.postrider.bench.campaign.PhaseRecord;
-import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.device.SiteRange;
-import io.postrider.bench.load.Gate;
-import io.postrider.bench.load.LoadObserver;
-import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
-import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.client.PostriderClient;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Target;
+import io.postrider.transport.ClusterFile;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** A device process of a campaign that a {@link Coordinator} sets up. */
+/** A device process, which takes part in each campaign that a {@link Coordinator} of its fleet sets up. */
 public final class Participant {
+    public static final String DEFAULT_FLEET_NAME = "lab";
+
+    private static final long RETRY_DELAY_MICROS = 5 * RunClock.SECOND;
+
     private final Path clusterFile;
-    private final PostriderClient client;
+    private final String mailbox;
     private final SiteRange sites;
-    private final RunMailboxes mailboxes;
+    private final Target location;
+    private @Nullable String coordinatorMailbox;
+    private @Nullable DeviceRun run;
 
-    public Participant(Path clusterFile, PostriderClient client, String runName, SiteRange sites) {
+    /** {@code location} is where this process's own mailbox is created. */
+    public Participant(Path clusterFile, String fleetName, SiteRange sites, Target location) {
         this.clusterFile = clusterFile;
-        this.client = client;
+        mailbox = RunMailbox.getProcessPrefix(fleetName) + sites;
         this.sites = sites;
-        mailboxes = new RunMailboxes(client, runName, sites);
+        this.location = location;
     }
 
-    /** Returns whether this process's sites were exact. */
-    public boolean runCampaign() {
-        mailboxes.sendToCoordinator(new RunMessage.Joined(sites));
-        Progress.printLine("waiting for the coordinator");
-        RunMessage.Parameters parameters = receiveMessage(RunMessage.Parameters.class);
-        RunMessage.Finished result;
-        try {
-            result = generateLoad(parameters.plan(), parameters.phase());
-        } catch (RuntimeException failure) {
-            mailboxes.sendToCoordinator(new RunMessage.Aborted(sites, failure.toString()));
-            throw failure;
+    /** Runs until the thread is interrupted or the credentials are refused. The cluster need not be up yet. */
+    public void serveRuns() {
+        ClusterFile cluster = ClusterFile.read(clusterFile);
+        while (!Thread.currentThread().isInterrupted()) {
+            try (PostriderClient client = PostriderClient.connect(cluster)) {
+                RunMailbox inbox = new RunMailbox(client, mailbox, location);
+                Progress.printLine("the devices of sites %s are waiting for a coordinator", sites);
+                while (!Thread.currentThread().isInterrupted()) {
+                    inbox.pollMessages().forEach(message -> handleMessage(client, message));
+                }
+            } catch (PostriderException | CompletionException failure) {
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                if (cause instanceof PostriderException refusal
+                        && (refusal.getCode() == ErrorCode.UNAUTHORIZED
+                                || refusal.getCode() == ErrorCode.INVALID_ARGUMENT)) {
+                    throw refusal;
+                }
+                Progress.printLine("the devices are waiting for the cluster: %s", String.valueOf(cause));
+                LockSupport.parkNanos(RETRY_DELAY_MICROS * 1000);
+            }
         }
-        mailboxes.sendToCoordinator(result);
-        return result.violations().isEmpty();
+        cancelRun();
     }
 
-    private RunMessage.Finished generateLoad(CampaignPlan plan, LoadPhase phase) {
-        int siteCount = plan.layout().siteCount();
-        long ownRate = (long) phase.rate() * (Math.min(sites.last() + 1, siteCount) - sites.first()) / siteCount;
-        Gate gate = new Gate();
-        LoadContext context =
-                new LoadContext(clusterFile, client, BenchCluster.chooseThreadCount(ownRate), plan.seed(), gate);
-        try (Campaign campaign = new Campaign(context, plan, sites)) {
-            mailboxes.sendToCoordinator(new RunMessage.Ready(sites));
-            long startEpochMs = receiveMessage(RunMessage.StartTime.class).epochMs();
-            RunClock.sleepFor((startEpochMs - System.currentTimeMillis()) * RunClock.MILLISECOND);
-            PhaseRecord record = campaign.runPhase(phase, LoadObserver.NONE, _ -> {});
-            return new RunMessage.Finished(sites, record, campaign.checkVerdicts(), gate.listViolations());
+    private void handleMessage(PostriderClient client, FleetMessage message) {
+        switch (message) {
+            case FleetMessage.Invitation(String coordinator) -> {
+                cancelRun();
+                coordinatorMailbox = coordinator;
+                // This fails if the invitation is of a run that ended while this process was down.
+                var _ = RunMailbox.sendMessage(client, coordinator, new FleetMessage.Joined(sites));
+            }
+            case FleetMessage.Parameters parameters
+            when coordinatorMailbox != null ->
+                run = new DeviceRun(clusterFile, Objects.requireNonNull(coordinatorMailbox), sites, parameters);
+            case FleetMessage.StartTime(long epochMs)
+            when run != null -> Objects.requireNonNull(run).setStartTime(epochMs);
+            default -> cancelRun();
         }
     }
 
-    private <T extends RunMessage> T receiveMessage(Class<T> type) {
-        List<RunMessage> messages = List.of();
-        while (messages.isEmpty()) {
-            messages = mailboxes.pollMessages();
+    private void cancelRun() {
+        if (run != null) {
+            run.close();
+            run = null;
         }
-        return type.cast(messages.getFirst());
     }
 }

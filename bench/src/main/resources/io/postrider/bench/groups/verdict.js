@@ -1,6 +1,10 @@
 {
-  // Judges one rig, and reports the messages that request an output to the results mailbox of its site.
-  createBriefcase: () => ({ verdict: 'pass', messageCount: 0, alarmCount: 0, violationCount: 0 }),
+  // Judges one rig, and reports the messages that request an output to the results mailbox of the device's site.
+  createBriefcase(params) {
+    const briefcase = { verdict: 'pass', messageCount: 0, alarmCount: 0, violationCount: 0 };
+    if (params.watchdogMs === 0) return briefcase;
+    return { ...briefcase, done: false, silenceCount: 0, tickCount: 0, startedAtMs: 0, lastTickMs: 0, durationMs: 0 };
+  },
   onMessage(message, ctx) {
     const body = message.body;
     const { briefcase, params } = ctx;
@@ -11,10 +15,42 @@
       briefcase.violationCount++;
       briefcase.verdict = 'fail';
     }
+    if (params.watchdogMs !== 0 && !briefcase.done) this.updateTimers(body, ctx);
     if (body.output !== 0) {
-      const site = (body.device % params.mailboxCount) % params.siteCount;
       const { device, sequence, sentAt, output } = body;
-      ctx.send(params.outputPrefix + (site % params.outputCount), { device, sequence, sentAt, output });
+      ctx.send(params.outputPrefix + (output >> 3), { device, sequence, sentAt, output: output & 7 });
     }
+  },
+  updateTimers(body, ctx) {
+    const { briefcase, params } = ctx;
+    if (briefcase.messageCount === 1) {
+      briefcase.startedAtMs = ctx.nowMs;
+      const rig = body.device % params.mailboxCount;
+      ctx.setTimer('tick', params.watchdogMs + ((rig * 7919) % params.watchdogMs), { repeat: true });
+    }
+    if (body.kind === 'done') {
+      briefcase.done = true;
+      this.stopTimers(ctx);
+    } else {
+      ctx.setTimer('silence', params.watchdogMs);
+    }
+  },
+  stopTimers(ctx) {
+    ctx.briefcase.durationMs = ctx.nowMs - ctx.briefcase.startedAtMs;
+    ctx.cancelTimer('silence');
+    ctx.cancelTimer('tick');
+  },
+  onTimer(name, ctx) {
+    const { briefcase, params, mailbox } = ctx;
+    if (name === 'tick') {
+      briefcase.tickCount++;
+      briefcase.lastTickMs = ctx.nowMs - briefcase.startedAtMs;
+      return;
+    }
+    briefcase.silenceCount++;
+    briefcase.verdict = 'fail';
+    this.stopTimers(ctx);
+    const silentRig = Number(mailbox.slice(mailbox.lastIndexOf('/') + 1));
+    ctx.send(params.outputPrefix + ((silentRig % params.siteCount) % params.outputCount), { silentRig });
   },
 }

@@ -6,11 +6,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
+import io.postrider.bench.campaign.LabSettings;
+import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.load.Gate;
+import io.postrider.bench.load.LoadObserver;
+import io.postrider.bench.load.LoadPhase;
+import io.postrider.bench.load.Report;
 import io.postrider.bench.mailbox.Layout;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.client.PostriderClient;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.script.resource.TextResources;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
 import java.io.IOException;
@@ -18,16 +26,17 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,8 +56,11 @@ class ScenarioTest {
 
     @Test
     void refusesInvalidFlagsBeforeStartingCluster() {
-        for (String arguments :
-                List.of("campaign --rate 0", "campaign --groups 1", "failover --cluster operator.json")) {
+        for (String arguments : List.of(
+                "campaign --rate 0",
+                "campaign --groups 1",
+                "campaign --hot-rate 500 --rate 400",
+                "failover --cluster operator.json")) {
             StringWriter errors = new StringWriter();
             assertThat(createCommandLine().setErr(new PrintWriter(errors)).execute(arguments.split(" ")))
                     .isEqualTo(2);
@@ -82,24 +94,83 @@ class ScenarioTest {
         }
 
         @Test
-        void mergesRecordsOfDeviceProcesses() throws IOException {
-            List<CompletableFuture<Integer>> exitCodes = new ArrayList<>();
-            for (String sites : List.of("0-2", "3")) {
-                exitCodes.add(CompletableFuture.supplyAsync(
-                        () -> new CommandLine(new DevicesCommand())
-                                .execute(
-                                        "--join",
-                                        "test",
-                                        "--sites",
-                                        sites,
-                                        "--cluster",
-                                        cluster.getOperatorFile().toString()),
-                        Thread.ofPlatform().daemon()::start));
+        void mergesResultsOfDeviceProcessesInSuccessiveRuns() throws IOException {
+            List<Thread> processes = Stream.of("0-2", "3")
+                    .map(sites -> Thread.ofPlatform()
+                            .daemon()
+                            .start(() -> new CommandLine(new DevicesCommand())
+                                    .execute(
+                                            "--join=test",
+                                            "--sites=" + sites,
+                                            "--cluster=" + cluster.getOperatorFile())))
+                    .toList();
+            try {
+                for (String flags : List.of("--moves-per-minute 1200", "--baseline")) {
+                    JsonNode result = runOnCluster("campaign --remote-devices test --sites 4 " + flags);
+                    assertThat(result.get("deviceProcessCount").asInt()).isEqualTo(2);
+                    assertThat(result.get("mailboxes").asInt()).isEqualTo(20);
+                }
+            } finally {
+                processes.forEach(Thread::interrupt);
             }
-            JsonNode result = runOnCluster("campaign --remote-devices test --sites 4");
-            assertThat(result.get("deviceProcessCount").asInt()).isEqualTo(2);
-            assertThat(result.get("mailboxes").asInt()).isEqualTo(20);
-            assertThat(exitCodes).map(CompletableFuture::join).containsOnly(0);
+        }
+
+        /** A relay alters one part of one message. Only the digest can notice. */
+        @ParameterizedTest
+        @CsvSource(
+                delimiter = '|',
+                quoteCharacter = '"',
+                value = {
+                    "600|body.detail[body.detail.length - 1] ^= 1", "600|body.detail[250] ^= 1",
+                    "100|body.detail = 'X' + body.detail.slice(1)", "100|body.sentAt += body.output ? 0 : 1"
+                })
+        void failsGateWhenPayloadIsAltered(int messageBytes, String alteration) {
+            String prefix = "altered-" + alteration.hashCode() + "/";
+            CampaignPlan plan =
+                    CampaignPlan.withoutMoves(new Layout(prefix, 1, 1, 1, 1, 1, List.of(Target.ANY)), 1, messageBytes);
+            GroupSpec relay = PostriderClient.defineGroup(
+                    "relay",
+                    "{ onMessage({ body }, ctx) { if (body.sequence === 2) %s; ctx.send('%srig/0', body); } }"
+                            .formatted(alteration, prefix));
+            assertThat(runWithGroup(plan, prefix + "relay-0/0", relay))
+                    .singleElement()
+                    .asString()
+                    .contains("group audit on " + prefix + "rig/0");
+        }
+
+        @Test
+        void failsGateWhenWatchdogOfSendingDeviceExpires() {
+            Layout layout = Layout.of("false-alarm/", 1, 1, 1, List.of(Target.ANY));
+            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0);
+            CampaignPlan plan = new CampaignPlan(layout, 1, 2, 0, 0, CampaignPlan.Attachment.NONE, 1, lab);
+            // The final message follows the others after most of a heartbeat period of 4 s.
+            String source = TextResources.readText("/io/postrider/bench/groups/verdict.js")
+                    .replace("'silence', params.watchdogMs", "'silence', 1");
+            assertThat(runWithGroup(plan, layout.getMailbox(0), PostriderClient.defineGroup("verdict", source)))
+                    .singleElement()
+                    .asString()
+                    .containsPattern("expected .*silenceCount=0");
+        }
+
+        /** Returns the violations of one second of load after {@code group} has replaced its namesake. */
+        private List<String> runWithGroup(CampaignPlan plan, String mailbox, GroupSpec group) {
+            Gate gate = new Gate();
+            try (PostriderClient client = PostriderClient.connect(cluster.getOperatorFile());
+                    Campaign campaign = Campaign.createCampaign(
+                            new LoadContext(cluster.getOperatorFile(), client, 1, 1, gate), plan, List.of())) {
+                client.replaceGroup(Selector.of(mailbox), group).join();
+                campaign.runPhase(new LoadPhase(10, 0, 0, 1, 10), LoadObserver.NONE, _ -> {});
+                campaign.checkVerdicts();
+            }
+            return gate.listViolations();
+        }
+
+        @Test
+        void exitsWithOneWhenLoadIsNotSustained() {
+            Scenario scenario = new UnsustainedScenario();
+            assertThat(new CommandLine(scenario).execute("--cluster=" + cluster.getOperatorFile()))
+                    .isOne();
+            assertThat(scenario.gate.isExact()).isTrue();
         }
 
         @Test
@@ -165,6 +236,8 @@ class ScenarioTest {
                                         1,
                                         "value",
                                         1,
+                                        "sentAt",
+                                        0,
                                         "output",
                                         0,
                                         "detail",
@@ -183,6 +256,15 @@ class ScenarioTest {
         }
     }
 
+    @CommandLine.Command
+    private static final class UnsustainedScenario extends Scenario {
+        @Override
+        void runScenario(BenchCluster cluster, Report report) {
+            cluster.getClient().createMailbox(cluster.getPrefix() + "rig").join();
+            report.addFigure("sustained", false);
+        }
+    }
+
     private static CommandLine createCommandLine() {
         return new CommandLine(new BenchCommand()).setCaseInsensitiveEnumValuesAllowed(true);
     }
@@ -191,9 +273,12 @@ class ScenarioTest {
     private static JsonNode runScenario(String arguments) throws IOException {
         StringWriter output = new StringWriter();
         int exitCode = createCommandLine().setOut(new PrintWriter(output)).execute((arguments + " --json").split(" "));
-        assertThat(exitCode).as(output.toString()).isZero();
+
         JsonNode result = new ObjectMapper().readTree(output.toString());
-        assertThat(result.get("exact").asBoolean()).isTrue();
+        assertThat(result.get("exact").asBoolean()).as(output.toString()).isTrue();
+        boolean passed =
+                arguments.startsWith("faults") || result.get("sustained").asBoolean();
+        assertThat(exitCode).isEqualTo(passed ? 0 : 1);
         return result;
     }
 }

@@ -43,10 +43,11 @@ class TrafficTest {
     @Test
     void attributesTimesToEarlierAndOpenMoves() {
         MoveWindows windows = new MoveWindows(2);
-        windows.openWindow(0, 10).closeAt(20);
-        windows.openWindow(0, 30);
-        assertThat(IntStream.of(9, 10, 20, 21, 29, 30, 1000).filter(time -> windows.isMovingAt(0, time)))
+        windows.openWindow(0, 10, false).closeAt(20);
+        windows.openWindow(0, 30, false);
+        assertThat(IntStream.of(9, 10, 20, 21, 29, 30, 1000).filter(time -> windows.findWindow(0, time, time) != null))
                 .containsExactly(10, 20, 30, 1000);
-        assertThat(windows.isMovingAt(1, 15)).isFalse();
+        assertThat(windows.findWindow(0, 20, 29)).isNotNull();
+        assertThat(windows.findWindow(1, 15, 15)).isNull();
     }
 }

@@ -48,7 +48,7 @@ final class KafkaLoad implements AutoCloseable {
                             .mapToObj(key -> new KeyChannel(key, producer, errorCallback, senderRandom))
                             .toList());
         }
-        generator = new LoadGenerator(channelsByThread, ZipfTraffic.createStationary(keyCount), 1, seed, gate);
+        generator = new LoadGenerator(channelsByThread, ZipfTraffic.createStationary(keyCount), 0, seed, gate);
         consumerTask =
                 BackgroundTask.start("output consumer", gate, task -> consumeOutputs(bootstrapServers, gate, task));
     }

@@ -1,0 +1,85 @@
+package io.postrider.bench.command;
+
+import io.postrider.bench.campaign.LabSettings;
+import io.postrider.bench.load.LoadPhase;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of {@code campaign} for timers and hot mailboxes. */
+final class LabOptions {
+    private static final int FULL_HOT_RATE = 50_000;
+    /** The main job of 2,000,000 messages per second has three hot mailboxes. */
+    private static final int RATE_PER_HOT_MAILBOX = 700_000;
+
+    private static final int DEFAULT_WATCHDOG_SECONDS = 8;
+
+    @Option(
+            names = "--baseline",
+            description =
+                    "The load of release 0.4.0: no timers or hot mailboxes, random moves, and digests without the payload.")
+    boolean baseline;
+
+    @Option(
+            names = "--watchdog-seconds",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "Silence after which a rig raises an alarm; 0 for no timers (default: 8).")
+    @Nullable
+    Integer watchdogSeconds;
+
+    @Option(
+            names = "--hot-mailboxes",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "Mailboxes that stay hot and keep hopping (default: one per 700,000 messages/s, rounded up).")
+    @Nullable
+    Integer hotCount;
+
+    @Option(
+            names = "--hot-rate",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description =
+                    "Messages per second of each, as a part of --rate (default: 50,000, or less if they would get over half of it).")
+    @Nullable
+    Integer hotRate;
+
+    @Option(
+            names = "--hot-senders",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Devices that send to each (default: ${DEFAULT-VALUE}).")
+    int hotSenderCount = 100;
+
+    LabSettings createSettings(Scenario scenario, LoadPhase phase, int maxMailboxRate) {
+        if (baseline) {
+            scenario.checkUsage(
+                    watchdogSeconds == null && hotCount == null && hotRate == null,
+                    "--baseline excludes --watchdog-seconds, --hot-mailboxes and --hot-rate");
+            return LabSettings.NONE;
+        }
+        int mailboxCount = scenario.getMailboxCount();
+        int count = Objects.requireNonNullElse(
+                hotCount, Math.min(mailboxCount / 2, Math.ceilDiv(phase.rate(), RATE_PER_HOT_MAILBOX)));
+        int rate = Objects.requireNonNullElse(
+                hotRate, Math.min(Math.min(FULL_HOT_RATE, maxMailboxRate), phase.rate() / 2 / Math.max(1, count)));
+        int seconds = Objects.requireNonNullElse(watchdogSeconds, DEFAULT_WATCHDOG_SECONDS);
+        scenario.checkUsage(
+                count < mailboxCount,
+                "--hot-mailboxes is " + count + "; it must be below the " + mailboxCount + " mailboxes");
+        scenario.checkUsage(
+                (long) count * rate < phase.rate(),
+                "--hot-rate %d for %d mailboxes must be below --rate %d, which includes it"
+                        .formatted(rate, count, phase.rate()));
+        scenario.checkUsage(seconds <= 3600, "--watchdog-seconds is " + seconds + "; the limit is 3600");
+        return new LabSettings(
+                true,
+                seconds * 1000,
+                true,
+                phase.getWarmUpSeconds() + phase.measuredSeconds(),
+                count,
+                (double) rate / phase.rate(),
+                hotSenderCount);
+    }
+}
