@@ -55,9 +55,11 @@ final class ShardRecovery {
     }
 
     private void onReports(StatusBuilder reports) {
-        leaderlessIds.removeIf(shardId -> reports.findLeader(shardId) != null);
         long nowNs = router.getLoop().getNanoTime();
         boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
+        // A leader without a quorum steps down well within a stage.
+        leaderlessIds.removeIf(
+                shardId -> isStageOver ? reports.findLeader(shardId) != null : hasLeaderWithMajority(reports, shardId));
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
             attemptedIds.removeAll(leaderlessIds);
             Runnable onFinished = () -> callback.accept(List.copyOf(attemptedIds));
@@ -79,6 +81,20 @@ final class ShardRecovery {
                         POLL_INTERVAL_MS,
                         TimeUnit.MILLISECONDS,
                         () -> slot.setStep(admin.collectReports(true, this::onReports))));
+    }
+
+    private static boolean hasLeaderWithMajority(StatusBuilder reports, int shardId) {
+        LocatedReplica leader = reports.findLeader(shardId);
+        if (leader == null) {
+            return false;
+        }
+        List<Long> voterIds = leader.report().voterIds();
+        long activeVoterCount = reports.listReplicas(shardId).stream()
+                .filter(replica -> voterIds.contains(replica.nodeId())
+                        && replica.report().term() == leader.report().term()
+                        && replica.report().waitReason() == null)
+                .count();
+        return activeVoterCount > voterIds.size() / 2;
     }
 
     private void recoverShard(List<LocatedReplica> replicas, RecoveryMode mode) {

@@ -43,6 +43,9 @@ class ControllerChangeTest {
         fixture.setSeeds(fixture.addSite("site-0", 5).subList(0, 3));
         cluster.startMachines();
         fixture.waitUntilSettled();
+        cluster.waitUntil(
+                "the removed replicas are deleted",
+                () -> cluster.groupReplicasByShard().values().stream().allMatch(replicas -> replicas.size() == 3));
         SimulatedMachine catalogLeader = getLeaderMachine(ShardIds.CATALOG);
         shardId = cluster.groupReplicasByShard().keySet().stream()
                 .filter(id -> ShardIds.isDataShard(id)
