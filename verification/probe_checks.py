@@ -1,7 +1,6 @@
 """Checks of the scenarios in probes.js, the HTTP probe and the idle mailboxes."""
 
 from collections import Counter
-from functools import partial
 from itertools import chain, pairwise, product
 
 from history import compute_overlap_ms
@@ -21,24 +20,11 @@ MAX_ENVELOPE_BYTES = 256
 MIN_TRAFFIC_AGE_MS = 60_000
 # Two minutes, and one for each sweep that coincides with a move or failover.
 MAX_EXPIRY_DELAY_MINUTES = 6
-RETRANSMISSION_TIMEOUT_MS = 1500
-UNANSWERED_TRANSMISSION_TEXT = "another transmission of the request may still be applied"
-MAX_EARLY_UNKNOWN_REFUSALS_PER_FAULT = 2
 CHECKPOINT_BYTES_PER_SECOND = 16 << 20
 
 
 def is_refusal(error, code, text):
     return bool(error) and (error["code"], error["outcome"]) == (code, "notApplied") and text in error["message"]
-
-
-def is_operation_refusal(history, error, code, text):
-    """Also accepts the outcome `unknown` if the message explains it, during a fault or after a retransmission."""
-    if error and error["outcome"] == "unknown" and UNANSWERED_TRANSMISSION_TEXT in error["message"]:
-        history.coverage["refusals with an unanswered transmission"] += 1
-        has_timed_out = error["endMs"] - error["startMs"] >= RETRANSMISSION_TIMEOUT_MS
-        overlaps_fault = compute_overlap_ms(error, history.calls["fault"] + history.calls["outage"]) > 0
-        return (has_timed_out or overlaps_fault) and error["code"] == code and text in error["message"]
-    return is_refusal(error, code, text)
 
 
 def check_controllers(history):
@@ -58,27 +44,13 @@ def check_controllers(history):
             if operation not in refusals:
                 vetoed_effect_count += not is_applied
                 continue
-            is_expected = is_refusal if operation == "send" else partial(is_operation_refusal, history)
-            if refusals[operation] if is_applied else not is_expected(refusals[operation], "VETOED", f"no {veto}"):
+            if refusals[operation] if is_applied else not is_refusal(refusals[operation], "VETOED", f"no {veto}"):
                 yield f"{context}, but returned {refusals[operation]}"
         for operation, is_applied in result.get("isAppliedLater", {}).items():
             if is_applied and is_refusal(result["installed"]["refusals"][operation], "VETOED", ""):
                 yield f"{call['prefix']}: {operation} had the outcome notApplied, but applied later"
         if [letter["message"].startswith("VETOED") for letter in result["deadLetters"]] != [True] * vetoed_effect_count:
             yield f"{call['prefix']}: expected {vetoed_effect_count} vetoed effects, but found {result['deadLetters']}"
-
-
-def check_unknown_refusals(history):
-    """Faults can cover a whole run, but each interrupts only the calls that are in flight when it starts or ends."""
-    vetoes = [call["result"]["installed"]["refusals"].values() for call in history.calls["probeControllers"]]
-    suspensions = [call["result"]["refusal"] for call in history.calls["probeSuspension"]]
-    for errors in (chain.from_iterable(vetoes), suspensions):
-        unknown = [error for error in errors if error and error["outcome"] == "unknown"]
-        early = [error for error in unknown if error["endMs"] - error["startMs"] < RETRANSMISSION_TIMEOUT_MS]
-        for fault in history.calls["fault"]:
-            overlapping = [error for error in early if compute_overlap_ms(error, [fault]) > 0]
-            if len(overlapping) > MAX_EARLY_UNKNOWN_REFUSALS_PER_FAULT:
-                yield f"{len(overlapping)} refusals were unknown without a timeout during {fault}: {overlapping}"
 
 
 def check_limits(history):
@@ -157,7 +129,7 @@ def check_suspension(history):
             yield f"{prefix}: sent {result['value']}, but the briefcase has {events}"
         elif events.index("marker") - events.index("first") > 2:
             yield f"{prefix}: several expirations of one timer were waiting: {events}"
-        is_refused = is_operation_refusal(history, result["refusal"], "GROUP_SUSPENDED", "recorder")
+        is_refused = is_refusal(result["refusal"], "GROUP_SUSPENDED", "recorder")
         if result["suspended"] != ["recorder"] * 2 or not is_refused:
             yield f"{prefix}: a suspension was not reported: {result['suspended']}, {result['refusal']}"
         if result["unhandledCount"] != 2:
@@ -232,7 +204,6 @@ def check_idle_mailboxes(history):
 
 CHECKS = [
     check_controllers,
-    check_unknown_refusals,
     check_limits,
     check_large_messages,
     check_bursts,

@@ -57,7 +57,7 @@ class Round {
   }
 
   waitUntilHandled(selector) {
-    return this.retry('wait', () => waitUntilHandled(selector, { ...CALL_OPTIONS, onSuspended: 'report' }));
+    return this.retry('wait', () => waitUntilHandled(selector, { ...CALL_OPTIONS, onSuspended: 'report', onUndelivered: 'report' }));
   }
 
   readEvents(mailbox, group = recorder) {

@@ -51,7 +51,7 @@ function readIdleMailboxes() {
     vetoCount = Object.values(errors).filter(({ code }) => code === 'VETOED').length;
   }
   const briefcases = getBriefcases(selector, 'recorder', CALL_OPTIONS);
-  return { briefcases, vetoCount, deadLetterCount: deleteDeadLetters(selector, CALL_OPTIONS) };
+  return { briefcases, vetoCount, deadLetterCount: deleteDeadLetters(selector, { ...CALL_OPTIONS, force: true }) };
 }
 
 function createApplication() {
@@ -136,7 +136,7 @@ function summarizeTally({ count, senders, nonces, ...buckets }, isFinal) {
 
 function readBriefcase(mailbox, group, { waits, isFinal }) {
   retryCall('read', { mailbox, group, waits, isFinal }, () => {
-    if (waits) waitUntilHandled(mailbox, { ...CALL_OPTIONS, onSuspended: 'report' });
+    if (waits) waitUntilHandled(mailbox, { ...CALL_OPTIONS, onSuspended: 'report', onUndelivered: 'report' });
     const briefcase = getBriefcase(mailbox, group, CALL_OPTIONS);
     return group === 'tally' ? summarizeTally(briefcase, isFinal) : briefcase;
   });
@@ -184,8 +184,9 @@ function recreateMailbox() {
 
 /** Skips the failing message of each suspended group. Returns the number of resumed groups. */
 function resumeSuspendedGroups() {
-  const options = { ...CALL_OPTIONS, onSuspended: 'report' };
-  const suspended = retryCall('listSuspended', {}, () => waitUntilHandled([...sources, ...relays, hot], options));
+  const options = { ...CALL_OPTIONS, onSuspended: 'report', onUndelivered: 'report' };
+  const groups = retryCall('listSuspended', {}, () => waitUntilHandled([...sources, ...relays, hot], options));
+  const suspended = groups.filter((group) => group.suspended);
   for (const { mailbox, group } of suspended) {
     const skip = group === 'suspending';
     recordCall('resume', { mailbox, group }, () => resumeGroup(mailbox, group, { ...CALL_OPTIONS, skip }));
@@ -215,7 +216,7 @@ function recordFinalState() {
     }
     retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
   }
-  waitUntilHandled([...sources, ...relays], { ...CALL_OPTIONS, transitive: true });
+  waitUntilHandled([...sources, ...relays], { ...CALL_OPTIONS, transitive: true, onUndelivered: 'report' });
   retryCall('readIdle', {}, readIdleMailboxes);
   retryCall('readHttp', {}, () => detachGroup(`${prefix}/http`, 'recorder', CALL_OPTIONS)[`${prefix}/http`].events);
   retryCall('listDeadLetters', {}, () => listDeadLetters(`${prefix}/*`));

@@ -122,7 +122,7 @@ class HeapScenario(SmallHeapTestCase):
         handled_count = self.run_script("sleep(3000); getBriefcase('box', 'forwarder').count")
         self.assertTrue(0.5 * HEAP_BYTES / 32 < 100_000 * handled_count < 1.5 * HEAP_BYTES / 32, handled_count)
         self.run_script("var deletedCount = 0")
-        self.assert_converges(lambda: self.run_script("deletedCount += deleteDeadLetters('box')"), 300)
+        self.assert_converges(lambda: self.run_script("deletedCount += deleteDeadLetters(listDeadLetters('box'))"), 300)
         self.assert_healthy()
 
     def test_a_mailbox_has_at_most_10000_subscriptions(self):

@@ -3,7 +3,6 @@
 import signal
 
 from cluster_test_case import ClusterTestCase
-from probe_checks import UNANSWERED_TRANSMISSION_TEXT
 
 
 class OutcomeScenario(ClusterTestCase):
@@ -20,16 +19,13 @@ class OutcomeScenario(ClusterTestCase):
         for _ in range(2):
             error = self.console.try_script("deleteMailbox('box')")["error"]
             self.assertEqual((error["code"], error["outcome"]), ("GROUP_SUSPENDED", "unknown"))
-        self.run_script("resumeGroup('box', failing, { skip: true })")
+        self.run_script("resumeGroup('box', failing, { skip: true }); deleteDeadLetters(listDeadLetters('box'))")
         self.assert_converges(lambda: self.run_script("describeMailbox('box')"), None)
 
-    def test_a_veto_is_unknown_only_while_a_transmission_is_unanswered(self):
+    def test_a_veto_is_definite_although_a_transmission_is_unanswered(self):
         self.start_cluster()
         self.run_script("createMailbox('box', { machine: 'machine-1', controller: { allowAttach: () => 'no' } })")
         attach = "attachGroup('box', counter)"
         self.assert_refused(self.console.try_script(attach), "VETOED")
         self.cluster.signal_machines(["machine-1"], signal.SIGSTOP)
-        error = self.console.try_script(attach)["error"]
-        self.assertEqual((error["code"], error["outcome"]), ("VETOED", "unknown"))
-        self.assertIn(UNANSWERED_TRANSMISSION_TEXT, error["message"])
         self.assert_refused(self.console.try_script(attach), "VETOED")

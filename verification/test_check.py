@@ -181,26 +181,11 @@ class CheckTest(unittest.TestCase):
         for expected_text in ("returned None", "vetoed effects"):
             self.assert_violation(probe_checks.check_controllers, expected_text)
 
-    def test_accepts_an_unknown_veto_only_with_its_explanation_and_a_cause(self):
+    def test_rejects_a_veto_with_an_unknown_outcome(self):
         result = self.find_result("probeControllers", lambda result: "allowAttach" in result["hooks"])
         error = result["installed"]["refusals"]["attach"]
         error.update(outcome="unknown", startMs=0, endMs=1500)
         self.assert_violation(probe_checks.check_controllers, "unknown")
-        error["message"] += probe_checks.UNANSWERED_TRANSMISSION_TEXT
-        self.assertEqual(list(probe_checks.check_controllers(self.history)), [])
-        error["endMs"] = 1499
-        self.assert_violation(probe_checks.check_controllers, "unknown")
-        self.find_calls("fault")[0]["startMs"] = 0
-        self.assertEqual(list(probe_checks.check_controllers(self.history)), [])
-
-    def test_rejects_repeated_unknown_vetoes_during_one_fault(self):
-        self.find_calls("fault")[0]["startMs"] = 0
-        refusals = self.find_result("probeControllers", lambda result: result["hooks"])["installed"]["refusals"]
-        error = {"outcome": "unknown", "startMs": 0, "endMs": 10}
-        refusals.update(create=error, attach=error)
-        self.assertEqual(list(probe_checks.check_unknown_refusals(self.history)), [])
-        refusals["move"] = error
-        self.assert_violation(probe_checks.check_unknown_refusals, "3 refusals were unknown")
 
     def test_rejects_a_vetoed_attach_that_applies_later(self):
         result = self.find_result("probeControllers", lambda result: "allowAttach" in result["hooks"])

@@ -25,6 +25,16 @@ try {
   sendMessage('controlled/a', 'accepted');
   assertEqual(readRecorded('controlled/a'), ['accepted']);
 
+  setController({ mailbox: 'controlled/a' }, {
+    allowDetach: ({ group, force }) => `no detach of ${group} with force ${force}`,
+    allowDelete: ({ force, location }) => `no delete at ${location.site} with force ${force}`,
+    allowSubscribe: ({ subscription }) => subscription === 'report' || 'the mailbox is private',
+  });
+  assertThrows(() => detachGroup('controlled/a', recorder), 'VETOED', /no detach of recorder with force false/);
+  assertThrows(() => deleteMailbox('controlled/a', { force: true }), 'VETOED', /no delete at site-1 with force true/);
+  assertThrows(() => openSubscription('controlled/a', 'other'), 'VETOED', /private/);
+  openSubscription('controlled/a', 'report').delete();
+
   // A vetoed effect becomes a dead letter.
   setController({ mailbox: 'controlled/a' }, '{ allowMove: () => "the mailbox is pinned" }');
   assertThrows(() => moveMailbox('controlled/a', { site: 'site-0' }), 'VETOED', /pinned/);

@@ -1,15 +1,17 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.log.ReplicatedLog;
-import io.postrider.core.policy.RecentRefusals;
+import io.postrider.core.mailbox.SpecHash;
 import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,13 +20,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For one term of a directory leader, takes creations through admission, the log and installation. A client takes a refusal
- * as final, so all copies of a request get the verdict of the first.
+ * For one term of a directory leader, takes creations through admission, the log and installation. Refusals are logged too,
+ * so the first copy of a request in the log decides the result of all copies.
  */
 final class CreationServer {
     private final ShardContext context;
@@ -38,10 +38,7 @@ final class CreationServer {
     /** By token, the responders of the creations that are being checked or logged, and of their copies. */
     private final Map<Long, Set<Consumer<Response>>> pendingCreations = new HashMap<>();
 
-    private final RecentRefusals<CreationKey> refusals = new RecentRefusals<>();
     private boolean isStopped;
-
-    private record CreationKey(long token, String name) {}
 
     CreationServer(
             ShardContext context,
@@ -79,17 +76,19 @@ final class CreationServer {
             return;
         }
         pendingCreations.put(request.token(), new LinkedHashSet<>(List.of(responder)));
-        long token = computeToken(request, _ -> true);
-        if (state.hasToken(token)) {
-            log.confirmLeadership(() -> respondToCreate(request, _ -> null));
+        List<DirectoryCommand.Omission> outcome = state.findOutcome(request.token());
+        if (outcome != null) {
+            log.confirmLeadership(() -> respondToCreate(request, outcome));
         } else if (log.isDiskFull()) {
-            Failure failure =
-                    new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full");
-            log.confirmLeadership(() -> respondToCreate(request, _ -> failure));
+            @Nullable Failure[] failures = new Failure[request.mailboxes().size()];
+            Arrays.fill(
+                    failures,
+                    new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full"));
+            reserveNames(request, failures);
         } else {
             admission.checkRequest(request, failures -> {
                 if (!isStopped) {
-                    checkOwnerHeaps(request, failures, () -> reserveNames(request, token, failures));
+                    checkOwnerHeaps(request, failures, () -> reserveNames(request, failures));
                 }
             });
         }
@@ -115,58 +114,51 @@ final class CreationServer {
         });
     }
 
-    /** {@code fullToken} is the token if all names are admitted. */
-    private void reserveNames(DirectoryRequest.Create request, long fullToken, @Nullable Failure[] failures) {
-        List<DirectoryRequest.NewMailbox> admitted = new ArrayList<>();
+    private void reserveNames(DirectoryRequest.Create request, @Nullable Failure[] failures) {
+        CreationLog.OutcomeBuilder refusals = new CreationLog.OutcomeBuilder();
+        boolean hasFinalResult = false;
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
-            if (failures[index] == null) {
-                failures[index] = refusals.findRefusal(new CreationKey(request.token(), mailbox.name()));
+            Failure failure = failures[index] != null ? failures[index] : installer.checkCapacity(mailbox.shardId());
+            if (failure != null) {
+                refusals.addOmission(index, failure);
             }
-            if (failures[index] == null) {
-                failures[index] = installer.checkCapacity(mailbox.shardId());
-            }
-            if (failures[index] == null) {
-                admitted.add(mailbox);
-            }
+            hasFinalResult |= failure == null
+                    || !failure.code().isRetryable()
+                    || mailbox.requestId().equals(RequestId.NONE);
         }
-        Runnable respond = () -> respondToCreate(request, index -> failures[index]);
-        if (admitted.isEmpty()) {
-            log.confirmLeadership(respond);
-        } else {
-            long token = admitted.size() == failures.length
-                    ? fullToken
-                    : computeToken(request, index -> failures[index] == null);
-            proposer.accept(
-                    new DirectoryCommand.ReserveNames(token, admitted, request.groups(), request.controller()),
-                    respond);
+        if (!hasFinalResult) {
+            // Effects are retried without a deadline, so logging these refusals would use up a full disk's reserve.
+            log.confirmLeadership(() -> respondToCreate(request, refusals.buildOutcome()));
+            return;
         }
+        boolean isRefused = Arrays.stream(failures).allMatch(Objects::nonNull);
+        List<GroupSpec> groups = isRefused ? List.of() : request.groups();
+        String controller = isRefused ? null : request.controller();
+        proposer.accept(
+                new DirectoryCommand.ReserveNames(
+                        request.token(),
+                        request.mailboxes(),
+                        groups,
+                        controller,
+                        refusals.buildOutcome(),
+                        SpecHash.computeHash(groups, controller, context.getLimits())),
+                () -> respondToCreate(request, Objects.requireNonNull(state.findOutcome(request.token()))));
     }
 
-    /** A name that exists gets its location instead of its failure. */
-    private void respondToCreate(DirectoryRequest.Create request, IntFunction<@Nullable Failure> failureByIndex) {
+    private void respondToCreate(DirectoryRequest.Create request, List<DirectoryCommand.Omission> outcome) {
         Set<Consumer<Response>> responders = Objects.requireNonNull(pendingCreations.remove(request.token()));
+        Map<Integer, DirectoryCommand.Omission> omissionsByIndex = new HashMap<>();
+        outcome.forEach(omission -> omission.indexes().forEach(index -> omissionsByIndex.put(index, omission)));
         List<NameResult> results = new ArrayList<>(request.mailboxes().size());
         for (DirectoryRequest.NewMailbox mailbox : request.mailboxes()) {
-            MailboxLocation location = state.getNames().getLocation(mailbox.name());
-            Failure failure = location == null ? failureByIndex.apply(results.size()) : null;
-            if (failure != null) {
-                refusals.addRefusal(new CreationKey(request.token(), mailbox.name()), failure);
-            }
-            results.add(new NameResult(location, failure));
+            DirectoryCommand.Omission omission = omissionsByIndex.get(results.size());
+            results.add(
+                    omission == null || omission.failure() == null
+                            ? new NameResult(state.getNames().getLocation(mailbox.name()), null, omission != null)
+                            : new NameResult(null, omission.failure()));
         }
         installer.respondWhenInstalled(
                 results, response -> responders.forEach(responder -> responder.accept(response)));
-    }
-
-    /** A retry for which the controllers admit other names is not a duplicate. */
-    private static long computeToken(DirectoryRequest.Create request, IntPredicate isAdmitted) {
-        long token = request.token();
-        for (int index = 0; index < request.mailboxes().size(); index++) {
-            if (isAdmitted.test(index)) {
-                token = token * 0x9e3779b97f4a7c15L + index + 1;
-            }
-        }
-        return token;
     }
 }

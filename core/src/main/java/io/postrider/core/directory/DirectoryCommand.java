@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
+import io.postrider.protocol.rpc.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,24 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DirectoryCommand {
     Codec<DirectoryCommand> CODEC = Codec.ofStored(DirectoryCommand.class);
 
-    /** Gives each unused name a mailbox id and queues its installation, unless {@code token} has been applied. */
+    /**
+     * Gives each unused name a mailbox id and queues its installation, unless {@code token} has been applied.
+     *
+     * @param refusals the {@code mailboxes} that must not be created
+     * @param specHash 0 in format 1, whose entries record no outcome
+     */
     @Tag(1)
     record ReserveNames(
             long token,
             List<NewMailbox> mailboxes,
             List<GroupSpec> groups,
-            @Nullable String controller) implements DirectoryCommand {}
+            @Nullable String controller,
+            List<Omission> refusals,
+            long specHash)
+            implements DirectoryCommand {}
+
+    /** The items of a request that created nothing: because of {@code failure}, or if that is null because their names exist. */
+    record Omission(@Nullable Failure failure, List<Integer> indexes) {}
 
     /** The data shard has installed all mailboxes up to {@code lastMailboxId}. */
     @Tag(2)

@@ -11,9 +11,9 @@ import io.postrider.protocol.rpc.DataRequest.Installation;
 import io.postrider.protocol.rpc.DataRequest.NamedId;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
+import io.postrider.protocol.rpc.Failure;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a directory shard. */
 final class DirectoryState {
@@ -30,13 +31,12 @@ final class DirectoryState {
     /** Skipped in each new term, so that ids stay unique after an operator accepted the loss of the end of the log. */
     private static final long COUNTER_GAP = 1 << 20;
 
-    private static final int MAX_TOKEN_COUNT = 16_384;
     private static final Codec<Part> PART_CODEC = Codec.ofStored(Part.class);
 
     private final int shardId;
     private final NameTable names = new NameTable();
     private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
-    private final LongLinkedOpenHashSet recentTokens = new LongLinkedOpenHashSet();
+    private final CreationLog creations = new CreationLog();
     private long term;
     private long counter;
 
@@ -50,6 +50,9 @@ final class DirectoryState {
 
     @Tag(3)
     record Name(NamedLocation entry) implements Part {}
+
+    @Tag(4)
+    record Outcome(long token, List<DirectoryCommand.Omission> omissions) implements Part {}
 
     DirectoryState(int shardId) {
         this.shardId = shardId;
@@ -103,39 +106,65 @@ final class DirectoryState {
     }
 
     private void reserveNames(DirectoryCommand.ReserveNames reservation) {
-        if (!addToken(reservation.token())) {
+        if (creations.findOutcome(reservation.token()) != null) {
             return;
         }
+        creations.putOutcome(reservation.token(), List.of());
+        @Nullable Failure[] refusals = new Failure[reservation.mailboxes().size()];
+        reservation
+                .refusals()
+                .forEach(refusal -> refusal.indexes().forEach(index -> refusals[index] = refusal.failure()));
         Map<Integer, List<NamedId>> createdByShard = new TreeMap<>();
-        for (NewMailbox mailbox : reservation.mailboxes()) {
+        CreationLog.OutcomeBuilder outcome = new CreationLog.OutcomeBuilder();
+        boolean recordsOutcome = reservation.specHash() != 0;
+        for (int index = 0; index < refusals.length; index++) {
+            NewMailbox mailbox = reservation.mailboxes().get(index);
+            Failure refusal = refusals[index];
             RequestId requestId = mailbox.requestId();
-            if (!requestId.equals(RequestId.NONE)
-                    && !addToken(HashCommon.murmurHash3(requestId.sessionId()) + requestId.sequence())) {
-                continue;
+            boolean isEffect = !requestId.equals(RequestId.NONE);
+            long effectToken = HashCommon.murmurHash3(requestId.sessionId()) + requestId.sequence();
+            List<DirectoryCommand.Omission> omissions = isEffect ? creations.findOutcome(effectToken) : null;
+            if (omissions == null) {
+                omissions = reserveName(mailbox, refusal, createdByShard);
+                // An effect is repeated after a retryable refusal.
+                boolean isFinal =
+                        refusal == null || !refusal.code().isRetryable() || names.getLocation(mailbox.name()) != null;
+                if (isEffect && isFinal) {
+                    creations.putOutcome(effectToken, recordsOutcome ? omissions : List.of());
+                }
             }
-            long mailboxId = counter * ShardIds.DIRECTORY_COUNT + shardId;
-            if (names.addName(mailbox.name(), new MailboxLocation(mailboxId, mailbox.shardId(), INITIAL_EPOCH))) {
-                counter++;
-                createdByShard
-                        .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
-                        .add(new NamedId(mailbox.name(), mailboxId));
+            if (recordsOutcome && !omissions.isEmpty()) {
+                outcome.addOmission(index, omissions.getFirst().failure());
             }
+        }
+        if (recordsOutcome) {
+            creations.putOutcome(reservation.token(), outcome.buildOutcome());
         }
         createdByShard.forEach((dataShardId, mailboxes) -> addUnconfirmed(
-                dataShardId, new Installation(mailboxes, reservation.groups(), reservation.controller())));
+                dataShardId,
+                new Installation(mailboxes, reservation.groups(), reservation.controller(), reservation.specHash())));
     }
 
-    boolean hasToken(long token) {
-        return recentTokens.contains(token);
-    }
-
-    /** Returns false if {@code token} is among the most recent ones. */
-    private boolean addToken(long token) {
-        boolean isNew = recentTokens.add(token);
-        if (recentTokens.size() > MAX_TOKEN_COUNT) {
-            recentTokens.removeFirstLong();
+    /** Returns the outcome of a request that has only {@code mailbox}. */
+    private List<DirectoryCommand.Omission> reserveName(
+            NewMailbox mailbox, @Nullable Failure refusal, Map<Integer, List<NamedId>> createdByShard) {
+        long mailboxId = counter * ShardIds.DIRECTORY_COUNT + shardId;
+        if (refusal != null
+                || !names.addName(mailbox.name(), new MailboxLocation(mailboxId, mailbox.shardId(), INITIAL_EPOCH))) {
+            return List.of(new DirectoryCommand.Omission(
+                    names.getLocation(mailbox.name()) == null ? refusal : null, List.of(0)));
         }
-        return isNew;
+        counter++;
+        createdByShard
+                .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
+                .add(new NamedId(mailbox.name(), mailboxId));
+        return List.of();
+    }
+
+    /** Returns null unless the request with {@code token} has been applied recently. */
+    @Nullable
+    List<DirectoryCommand.Omission> findOutcome(long token) {
+        return creations.findOutcome(token);
     }
 
     private void addUnconfirmed(int dataShardId, Installation installation) {
@@ -157,7 +186,13 @@ final class DirectoryState {
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
         ArrayDeque<Part> head = new ArrayDeque<>();
-        head.add(new Header(term, counter, new LongArrayList(recentTokens)));
+        head.add(new Header(
+                term, counter, new LongArrayList(creations.getOutcomes().keySet())));
+        creations.getOutcomes().forEach((token, omissions) -> {
+            if (!omissions.isEmpty()) {
+                head.add(new Outcome(token, omissions));
+            }
+        });
         unconfirmedByShard.forEach((dataShardId, queue) ->
                 queue.forEach(installation -> head.add(new Unconfirmed(dataShardId, installation))));
         Iterator<NamedLocation> entries = names.openSnapshot();
@@ -185,8 +220,9 @@ final class DirectoryState {
                 case Header header -> {
                     term = header.term();
                     counter = header.counter();
-                    recentTokens.addAll(header.recentTokens());
+                    header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
                 }
+                case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
             }
         });
     }

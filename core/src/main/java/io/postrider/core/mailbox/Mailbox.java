@@ -33,6 +33,11 @@ public final class Mailbox extends MailboxHotFields {
     public int lastGroupId;
     public long lastTimerGeneration;
     public @Nullable String controller;
+    /** The {@link SpecHash} of the creation, or 0 if it is unknown. */
+    public long specHash;
+    /** Whether its deletion informs its sources and discards nothing without force. False for a delete of format 1. */
+    public boolean hasCheckedDeletion;
+
     public @Nullable Outbox outbox;
 
     /** The last snapshot of this replica that needs nothing more from this mailbox. Not replicated. */

@@ -59,6 +59,8 @@ public final class MailboxAssembler {
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
+        mailbox.specHash = header.specHash();
+        mailbox.hasCheckedDeletion = header.hasCheckedDeletion();
         mailbox.subscriptions = List.copyOf(header.subscriptions());
         mailbox.moves = List.copyOf(header.moves());
         Group[] groups = new Group[header.groups().size()];

@@ -34,7 +34,9 @@ public sealed interface MailboxPart {
             @Nullable String controller,
             List<GroupImage> groups,
             List<Subscription> subscriptions,
-            List<PendingMove> moves)
+            List<PendingMove> moves,
+            long specHash,
+            boolean hasCheckedDeletion)
             implements MailboxPart {}
 
     @Tag(2)

@@ -108,7 +108,9 @@ public final class MailboxWriter {
                 mailbox.controller,
                 groups,
                 mailbox.subscriptions,
-                mailbox.moves));
+                mailbox.moves,
+                mailbox.specHash,
+                mailbox.hasCheckedDeletion));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -13,26 +13,24 @@ public interface PolicyService {
     /**
      * One request to check.
      *
-     * @param hook {@code allowCreate}, {@code allowAttach}, {@code allowMove}, {@code allowArrival} or {@code allowSender}
+     * @param hook the name of the controller's function, such as {@code allowCreate}
      * @param site the site whose controller applies
      * @param request builds the hook's argument, and is called only if a controller applies
      */
     record Check(String hook, String site, @Nullable String mailboxController, Supplier<Map<String, Object>> request) {
         public static Check createForAttach(String mailbox, @Nullable String controller, NodeInfo node, String group) {
-            return createAtNode("allowAttach", mailbox, controller, node, "group", group);
+            return createAtNode("allowAttach", mailbox, controller, node, Map.of("group", group));
         }
 
-        public static Check createForSender(String mailbox, @Nullable String controller, NodeInfo node, String sender) {
-            return createAtNode("allowSender", mailbox, controller, node, "sender", sender);
-        }
-
-        private static Check createAtNode(
-                String hook, String mailbox, @Nullable String controller, NodeInfo node, String key, String value) {
-            return new Check(
-                    hook,
-                    node.site(),
-                    controller,
-                    () -> new TreeMap<>(Map.of("mailbox", mailbox, key, value, "location", describeLocation(node))));
+        /** Returns a check whose argument has {@code members}, the mailbox and the location. */
+        public static Check createAtNode(
+                String hook, String mailbox, @Nullable String controller, NodeInfo node, Map<String, Object> members) {
+            return new Check(hook, node.site(), controller, () -> {
+                Map<String, Object> request = new TreeMap<>(members);
+                request.put("mailbox", mailbox);
+                request.put("location", describeLocation(node));
+                return request;
+            });
         }
     }
 

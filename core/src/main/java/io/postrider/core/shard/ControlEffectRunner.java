@@ -49,7 +49,7 @@ final class ControlEffectRunner {
                 Operation operation =
                         new Operation.Delete(delete.force(), !delete.mailbox().equals(source.name));
                 DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
-                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), RequestId.NONE, operation, wait));
+                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), requestId, operation, wait));
                 yield wait.call;
             }
             default -> throw new IllegalArgumentException("not a control effect: " + effect);

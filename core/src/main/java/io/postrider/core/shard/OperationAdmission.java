@@ -2,153 +2,139 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.policy.PolicyService;
-import io.postrider.core.policy.RecentRefusals;
 import io.postrider.core.shard.HeldRequest.Item;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * Checks the code, the heap and the controllers before a change is logged. A client takes a refusal as final, so all copies
- * of a deduplicated request get the verdict of the first.
+ * Checks the code, the heap and the controllers, and then logs each change or its refusal. The first copy of a request in
+ * the log decides the result of all copies.
  */
 final class OperationAdmission {
     private final Leadership leadership;
-
-    /** For each request that is being checked, the admissions of its copies. */
+    /** The retransmissions of each request in progress. They wait, so that slow controllers do not run again. */
     private final Map<DataRequest.Item, List<Runnable>> waitingCopies = new HashMap<>();
-
-    private final Set<DataRequest.Item> proposedRequests = new HashSet<>();
-    private final RecentRefusals<DataRequest.Item> refusals = new RecentRefusals<>();
 
     OperationAdmission(Leadership leadership) {
         this.leadership = leadership;
     }
 
-    /** Finishes the refused items, and passes those to {@code propose} that it must log. */
-    void admitItems(Operation operation, List<Item> items, Consumer<List<Item>> propose) {
+    /** Runs {@code onDone} when each item is finished or its result follows from the state, unless the term ends first. */
+    void submitChange(Operation operation, List<Item> items, Runnable onDone) {
         if (!(operation instanceof Operation.Deduplicated)) {
-            checkItems(operation, items, propose);
+            checkItems(operation, items, onDone);
             return;
         }
         for (Item item : items) {
             List<Runnable> copies = waitingCopies.get(item.request);
             if (copies != null) {
-                copies.add(() -> admitItems(operation, items, propose));
+                copies.add(() -> submitChange(operation, items, onDone));
                 return;
             }
         }
-        List<Item> admittedItems = new ArrayList<>();
-        List<Item> newItems = new ArrayList<>();
+        List<Item> newItems =
+                items.stream().filter(item -> !isLogged(item.request)).toList();
         List<Runnable> copies = new ArrayList<>();
-        for (Item item : items) {
-            Failure refusal = refusals.findRefusal(item.request);
-            if (isApplied(item.request)) {
-                continue;
-            }
-            if (proposedRequests.contains(item.request)) {
-                admittedItems.add(item);
-            } else if (refusal != null) {
-                item.finish(refusal);
-            } else {
-                newItems.add(item);
-                waitingCopies.put(item.request, copies);
-            }
-        }
-        checkItems(operation, newItems, passedItems -> {
-            newItems.forEach(this::endCheck);
-            admittedItems.addAll(passedItems);
-            admittedItems.forEach(item -> proposedRequests.add(item.request));
-            propose.accept(admittedItems);
+        newItems.forEach(item -> waitingCopies.put(item.request, copies));
+        checkItems(operation, newItems, () -> {
+            newItems.forEach(item -> waitingCopies.remove(item.request));
+            onDone.run();
             copies.forEach(Runnable::run);
         });
     }
 
-    void onApplied(List<DataRequest.Item> requests) {
-        requests.forEach(proposedRequests::remove);
-    }
-
-    private boolean isApplied(DataRequest.Item request) {
+    private boolean isLogged(DataRequest.Item request) {
         Mailbox mailbox = leadership.state.findMailbox(request.mailboxId());
         return mailbox != null && mailbox.requests.find(request.requestId()) != null;
     }
 
-    private void endCheck(Item item) {
-        waitingCopies.remove(item.request);
-        if (item.result instanceof Failure refusal) {
-            refusals.addRefusal(item.request, refusal);
-        }
-    }
-
-    private void checkItems(Operation operation, List<Item> items, Consumer<List<Item>> onPassed) {
+    private void checkItems(Operation operation, List<Item> items, Runnable onDone) {
         if (items.isEmpty()) {
-            onPassed.accept(items);
+            onDone.run();
             return;
         }
-        leadership.prepareGroups(OperationValidator.getGroups(operation), Slice.EMPTY, failure -> {
-            if (failure == null) {
-                checkControllers(operation, checkGrowth(operation, items), onPassed);
-            } else {
-                items.forEach(item -> item.finish(failure));
-                onPassed.accept(List.of());
-            }
-        });
-    }
-
-    /** Also omits an item whose mailbox is absent, because the mailbox's controller cannot see it. */
-    private Map<Item, Mailbox> checkGrowth(Operation operation, List<Item> items) {
-        Map<Item, Mailbox> mailboxesByItem = new LinkedHashMap<>();
-        for (Item item : items) {
-            Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
-            if (mailbox == null || (operation instanceof Operation.Deduplicated && isApplied(item.request))) {
-                continue;
-            }
-            Failure shortage = leadership.growth.checkOperation(mailbox, operation);
-            if (shortage == null) {
-                mailboxesByItem.put(item, mailbox);
-            } else {
-                item.finish(shortage);
-            }
-        }
-        return mailboxesByItem;
-    }
-
-    private void checkControllers(
-            Operation operation, Map<Item, Mailbox> mailboxesByItem, Consumer<List<Item>> onPassed) {
-        List<Item> checkedItems = new ArrayList<>();
-        List<PolicyService.Check> checks = new ArrayList<>();
-        mailboxesByItem.forEach((item, mailbox) -> {
-            for (PolicyService.Check check :
-                    OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {
-                checks.add(check);
-                checkedItems.add(item);
-            }
-        });
-        Runnable reportPassed = () -> onPassed.accept(
-                mailboxesByItem.keySet().stream().filter(Item::isOpen).toList());
-        if (checks.isEmpty()) {
-            reportPassed.run();
-            return;
-        }
-        leadership.context.policy().check(checks, reasons -> {
-            for (int index = 0; index < reasons.size(); index++) {
-                Item item = checkedItems.get(index);
-                if (reasons.get(index) != null && item.isOpen()) {
-                    item.finish(new Failure(
-                            ErrorCode.VETOED, checks.get(index).hook() + " refused: " + reasons.get(index)));
+        leadership.prepareGroups(OperationValidator.getGroups(operation), Slice.EMPTY, codeFailure -> {
+            Map<Item, Operation> verdicts = new LinkedHashMap<>();
+            List<Item> checkedItems = new ArrayList<>();
+            List<PolicyService.Check> checks = new ArrayList<>();
+            for (Item item : items) {
+                Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+                if (mailbox == null) {
+                    // The controller of a mailbox that arrives before the entry applies would not have seen the item.
+                    continue;
+                }
+                Failure failure =
+                        codeFailure != null ? codeFailure : leadership.growth.checkOperation(mailbox, operation);
+                verdicts.put(item, failure == null ? operation : new Operation.Refuse(failure));
+                if (failure == null) {
+                    for (PolicyService.Check check :
+                            OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {
+                        checks.add(check);
+                        checkedItems.add(item);
+                    }
                 }
             }
-            reportPassed.run();
+            leadership.context.policy().check(checks, reasons -> {
+                for (int index = reasons.size() - 1; index >= 0; index--) {
+                    if (reasons.get(index) != null) {
+                        Failure veto = new Failure(
+                                ErrorCode.VETOED, checks.get(index).hook() + " refused: " + reasons.get(index));
+                        verdicts.put(checkedItems.get(index), new Operation.Refuse(veto));
+                    }
+                }
+                if (!leadership.hasEnded()) {
+                    logVerdicts(verdicts, onDone);
+                }
+            });
         });
+    }
+
+    private void logVerdicts(Map<Item, Operation> verdicts, Runnable onDone) {
+        Map<Operation, List<Item>> itemsByVerdict = new LinkedHashMap<>();
+        verdicts.forEach((item, verdict) -> {
+            if (verdict instanceof Operation.Refuse refusal && !(item.operation instanceof Operation.Deduplicated)) {
+                // A channel that a late copy opens has no messages.
+                item.finish(refusal.failure());
+            } else {
+                itemsByVerdict.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(item);
+            }
+        });
+        if (itemsByVerdict.isEmpty()) {
+            onDone.run();
+        }
+        int[] remainingCount = {itemsByVerdict.size()};
+        itemsByVerdict.forEach((verdict, items) -> proposeOperation(verdict, items, () -> {
+            if (--remainingCount[0] == 0) {
+                leadership.execute(onDone);
+            }
+        }));
+    }
+
+    private void proposeOperation(Operation operation, List<Item> items, Runnable onApplied) {
+        List<DataRequest.Item> requests =
+                items.stream().map(item -> item.request).toList();
+        leadership.propose(
+                new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
+                24L * items.size(),
+                response -> {
+                    List<OperationResult> results = ((DataResponse.Executed) response).results();
+                    for (int index = 0; index < results.size(); index++) {
+                        if (!(results.get(index) instanceof OperationResult.Pending)) {
+                            items.get(index).finish(results.get(index));
+                        }
+                    }
+                    onApplied.run();
+                });
     }
 }

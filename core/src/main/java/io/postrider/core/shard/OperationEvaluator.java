@@ -26,12 +26,14 @@ final class OperationEvaluator {
     private final ShardState state;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
+    private final CreationVerifier creations;
 
     OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
         state = leadership.state;
+        creations = new CreationVerifier(leadership);
     }
 
     /** Accepted messages never change, so a deposed leader can return fewer of them but no wrong one. */
@@ -89,16 +91,16 @@ final class OperationEvaluator {
     private @Nullable OperationResult evaluatePresent(Item item, Mailbox mailbox) {
         return switch (item.operation) {
             case Operation.Deduplicated operation -> {
-                if (mailbox.requests.find(item.request.requestId()) != null) {
-                    yield mailbox.requests.findResult(item.request.requestId());
+                if (mailbox.requests.find(item.request.requestId()) == null) {
+                    yield mailbox.isBlockedByDetach(operation) ? null : requestRetry(item, 0);
                 }
-                yield mailbox.isBlockedByDetach(operation) ? null : requestRetry(item, 0);
-            }
-            case Operation.Delete delete
-            when mailbox.deleting && delete.awaitResult() && !delete.force() -> {
+                OperationResult result = mailbox.requests.findResult(item.request.requestId());
                 Group suspended = mailbox.findSuspendedGroup();
-                yield suspended == null ? null : Failures.describeBlockedDeletion(suspended);
+                yield result == null && operation instanceof Operation.Delete && suspended != null
+                        ? Failures.describeBlockedDeletion(suspended)
+                        : result;
             }
+            case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
             case Operation.GetChannel get -> {
                 Channel channel = mailbox.channels.findBySender(get.sender());
                 yield channel == null

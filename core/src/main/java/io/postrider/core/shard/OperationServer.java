@@ -2,12 +2,9 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.HeldRequest.Item;
-import io.postrider.core.state.Command;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -54,7 +51,7 @@ final class OperationServer {
                 needsBarrier |= !items.stream().allMatch(evaluator::toleratesStaleState);
                 onStepDone.run();
             } else {
-                admitChange(group.operation(), items, onStepDone);
+                admission.submitChange(group.operation(), items, onStepDone);
             }
         }
         if (needsBarrier) {
@@ -71,40 +68,6 @@ final class OperationServer {
             wokenItems.addAll(items);
             evaluation.request();
         }
-    }
-
-    private void admitChange(Operation operation, List<Item> items, Runnable onDone) {
-        admission.admitItems(operation, items, admitted -> {
-            if (leadership.hasEnded()) {
-                return;
-            }
-            if (!admitted.isEmpty()) {
-                proposeChange(operation, admitted, onDone);
-            } else if (operation.reportsOutcome() && items.stream().anyMatch(item -> item.result instanceof Failure)) {
-                // A deposed leader must not refuse a request of which its successor has applied a copy.
-                leadership.log.confirmLeadership(onDone);
-            } else {
-                onDone.run();
-            }
-        });
-    }
-
-    private void proposeChange(Operation operation, List<Item> items, Runnable onDone) {
-        List<DataRequest.Item> requests =
-                items.stream().map(item -> item.request).toList();
-        leadership.propose(
-                new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
-                24L * items.size(),
-                response -> {
-                    admission.onApplied(requests);
-                    List<OperationResult> results = ((DataResponse.Executed) response).results();
-                    for (int index = 0; index < results.size(); index++) {
-                        if (!(results.get(index) instanceof OperationResult.Pending)) {
-                            items.get(index).finish(results.get(index));
-                        }
-                    }
-                    leadership.execute(onDone);
-                });
     }
 
     private void evaluateWokenItems() {

@@ -13,8 +13,8 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.runtime.Role;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the role and arguments of an operation, and builds the controller checks that it needs. */
@@ -54,15 +54,29 @@ final class OperationValidator {
     }
 
     static List<PolicyService.Check> createChecks(Operation operation, Mailbox mailbox, NodeInfo node) {
-        if (operation instanceof Operation.OpenChannel open) {
-            return List.of(PolicyService.Check.createForSender(
-                    mailbox.name, mailbox.controller, node, open.sender().name()));
-        }
-        List<PolicyService.Check> checks = new ArrayList<>();
-        for (GroupSpec group : getGroups(operation)) {
-            checks.add(PolicyService.Check.createForAttach(mailbox.name, mailbox.controller, node, group.name()));
-        }
-        return checks;
+        return switch (operation) {
+            case Operation.OpenChannel open ->
+                createCheck(
+                        "allowSender",
+                        mailbox,
+                        node,
+                        Map.of("sender", open.sender().name()));
+            case Operation.OpenSubscription open ->
+                createCheck("allowSubscribe", mailbox, node, Map.of("subscription", open.name()));
+            case Operation.DetachGroup detach ->
+                createCheck("allowDetach", mailbox, node, Map.of("group", detach.group(), "force", detach.force()));
+            case Operation.Delete delete -> createCheck("allowDelete", mailbox, node, Map.of("force", delete.force()));
+            default ->
+                getGroups(operation).stream()
+                        .map(group -> PolicyService.Check.createForAttach(
+                                mailbox.name, mailbox.controller, node, group.name()))
+                        .toList();
+        };
+    }
+
+    private static List<PolicyService.Check> createCheck(
+            String hook, Mailbox mailbox, NodeInfo node, Map<String, Object> members) {
+        return List.of(PolicyService.Check.createAtNode(hook, mailbox.name, mailbox.controller, node, members));
     }
 
     private static @Nullable Failure validateSender(SenderIdentity sender, RequestValidator validator) {
@@ -81,6 +95,7 @@ final class OperationValidator {
                     Operation.Poll _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;
+            case Operation.Refuse _ -> Role.NODE;
             default -> Role.OPERATOR;
         };
     }

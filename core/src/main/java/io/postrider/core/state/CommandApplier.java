@@ -113,6 +113,7 @@ public final class CommandApplier {
                     highestId = Math.max(highestId, item.mailboxId());
                     Mailbox mailbox = new Mailbox(item.mailboxId(), item.name(), state.store);
                     mailbox.controller = installation.controller();
+                    mailbox.specHash = installation.specHash();
                     state.addMailbox(mailbox);
                     groups.attach(mailbox, installation.groups());
                     state.finishUpdate(mailbox);

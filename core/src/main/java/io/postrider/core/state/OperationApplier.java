@@ -89,6 +89,7 @@ final class OperationApplier {
             case Operation.DeleteSubscription delete -> deleteSubscription(mailbox, delete.name());
             case Operation.DeleteDeadLetters _ ->
                 new OperationResult.Counted(mailbox.diagnostics == null ? 0 : mailbox.diagnostics.deleteDeadLetters());
+            case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
         };
     }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,26 @@ class DirectoryStateTest {
     }
 
     @Test
+    void refusalOfAnEffectSurvivesASnapshotAndRefusesItsCopies() {
+        List<DirectoryCommand.Omission> refusals =
+                List.of(new DirectoryCommand.Omission(new Failure(ErrorCode.VETOED, "closed"), List.of(0)));
+        RequestId effectId = new RequestId(-9, 1);
+        state.applyCommand(
+                1,
+                new DirectoryCommand.ReserveNames(
+                        1,
+                        List.of(new DirectoryRequest.NewMailbox("rig", DATA_SHARD, effectId)),
+                        List.of(),
+                        null,
+                        refusals,
+                        1));
+        DirectoryState restored = restoreSnapshot(state.beginSnapshot(8));
+        assertThat(reserveName(restored, 1, "rig", effectId)).isNull();
+        assertThat(reserveName(restored, 2, "rig", effectId)).isNull();
+        assertThat(restored.findOutcome(2)).isEqualTo(refusals);
+    }
+
+    @Test
     void creatingAnExistingNameChangesNothing() {
         MailboxLocation location = reserveName(state, 1, "rig");
         assertThat(reserveName(state, 2, "rig")).isEqualTo(location);
@@ -62,11 +84,7 @@ class DirectoryStateTest {
         MailboxLocation later = reserveName(state, 3, "third");
         state.applyCommand(1, new DirectoryCommand.ConfirmInstall(DATA_SHARD, later.mailboxId()));
 
-        DirectoryState restored = new DirectoryState(1);
-        StateMachine.SnapshotSink sink = restored.beginRestore();
-        for (Slice chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
-            sink.writeChunk(chunk);
-        }
+        DirectoryState restored = restoreSnapshot(source);
         assertThat(restored.isInstalled(confirmed)).isTrue();
         assertThat(restored.isInstalled(unconfirmed)).isFalse();
         assertThat(reserveName(restored, 2, "third")).isNull();
@@ -81,8 +99,22 @@ class DirectoryStateTest {
         shard.applyCommand(
                 1,
                 new DirectoryCommand.ReserveNames(
-                        token, List.of(new DirectoryRequest.NewMailbox(name, DATA_SHARD, requestId)), List.of(), null));
+                        token,
+                        List.of(new DirectoryRequest.NewMailbox(name, DATA_SHARD, requestId)),
+                        List.of(),
+                        null,
+                        List.of(),
+                        1));
         return shard.getNames().getLocation(name);
+    }
+
+    private static DirectoryState restoreSnapshot(StateMachine.SnapshotSource source) {
+        DirectoryState restored = new DirectoryState(1);
+        StateMachine.SnapshotSink sink = restored.beginRestore();
+        for (Slice chunk = source.readChunk(); chunk != null; chunk = source.readChunk()) {
+            sink.writeChunk(chunk);
+        }
+        return restored;
     }
 
     private static void deleteName(DirectoryState shard, String name) {

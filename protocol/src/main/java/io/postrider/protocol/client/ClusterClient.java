@@ -76,7 +76,7 @@ public class ClusterClient {
         return createMailboxes(List.of(spec));
     }
 
-    /** Creates the mailboxes whose names do not exist, and leaves the others unchanged. */
+    /** Creates the mailboxes whose names do not exist, and fails for those that exist with other groups or another controller. */
     public final CompletableFuture<Void> createMailboxes(List<MailboxSpec> specs) {
         List<MailboxSpec> copy = List.copyOf(specs);
         return runner.runCall("createMailboxes", options, call -> placements.createMailboxes(call, copy));

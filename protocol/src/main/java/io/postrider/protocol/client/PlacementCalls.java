@@ -9,7 +9,7 @@ import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.Locator;
+import io.postrider.protocol.routing.CreationDispatcher;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TargetResolver;
 import io.postrider.protocol.rpc.Failure;
@@ -145,14 +145,14 @@ final class PlacementCalls {
                 item.fail(failure);
             }
         };
-        Locator locator = router.getLocator();
+        CreationDispatcher creations = router.getCreations();
         resolutions.resolveTarget(
                 item,
                 spec.target(),
                 0,
                 placement ->
-                        item.setStep(locator.createMailbox(spec, placement.assignShard(), RequestId.NONE, callback)),
-                failure -> item.setStep(router.failUnlessExists(spec.name(), failure, callback)));
+                        item.setStep(creations.createMailbox(spec, placement.assignShard(), RequestId.NONE, callback)),
+                failure -> item.setStep(creations.failUnlessExists(spec, failure, RequestId.NONE, callback)));
     }
 
     private record InitialCode(

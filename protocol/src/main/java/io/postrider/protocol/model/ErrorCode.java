@@ -21,7 +21,10 @@ public enum ErrorCode {
     UNAVAILABLE(true),
     TIMEOUT(true),
     CANCELLED(false),
-    INTERNAL(false);
+    INTERNAL(false),
+    MAILBOX_DELETING(true),
+    DEAD_LETTERS(false),
+    UNREAD_MESSAGES(false);
 
     private final boolean retryable;
 

@@ -85,7 +85,6 @@ abstract class Batcher<K, T> {
         private @Nullable Batch batch;
         private boolean dispatched;
         private boolean finished;
-        private boolean hasUnresolvedCopy;
 
         private Entry(T item) {
             this.item = item;
@@ -96,15 +95,10 @@ abstract class Batcher<K, T> {
             return dispatched;
         }
 
-        /** Returns {@link ShardCall#hasUnresolvedCopy} as of the item's result or cancellation. */
-        boolean hasUnresolvedCopy() {
-            return hasUnresolvedCopy;
-        }
-
         @Override
         public void cancel() {
             finished = true;
-            hasUnresolvedCopy |= batch != null && batch.call instanceof ShardCall call && call.hasUnresolvedCopy();
+
             if (batch != null && --batch.liveCount == 0) {
                 batch.releaseSlot();
             }

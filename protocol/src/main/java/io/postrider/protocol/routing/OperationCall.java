@@ -23,7 +23,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private long progress;
     private int notHereCount;
     private boolean dispatched;
-    private boolean hasUnresolvedCopy;
+
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
 
@@ -91,9 +91,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 onLocated();
                 callback.onPending(advanced);
             }
-            case Failure failure
-            when hasUnresolvedCopy && operation.reportsOutcome() ->
-                callback.onResult(getMailboxId(), failure.withUnresolvedCopy());
+
             default -> callback.onResult(getMailboxId(), result);
         }
     }
@@ -129,7 +127,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
         if (attempt != null) {
             dispatched |= attempt.isInDoubt();
             attempt.cancel();
-            hasUnresolvedCopy |= attempt.hasUnresolvedCopy();
+
             attempt = null;
         }
     }

@@ -88,8 +88,10 @@ public final class OperationDispatcher {
         @Override
         boolean canJoin(OperationCall first, OperationCall item) {
             return switch (first.getOperation()) {
-                case Operation.AttachGroups _, Operation.ReplaceGroup _, Operation.SetController _ ->
-                    first.getOperation().equals(item.getOperation());
+                case Operation.AttachGroups _,
+                        Operation.ReplaceGroup _,
+                        Operation.SetController _,
+                        Operation.VerifyCreation _ -> first.getOperation().equals(item.getOperation());
                 default -> true;
             };
         }

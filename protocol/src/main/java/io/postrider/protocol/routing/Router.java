@@ -34,6 +34,7 @@ public final class Router implements ClusterAccess {
     private final DirectoryRelay relay;
     private final Locator locator;
     private final OperationDispatcher operations;
+    private final CreationDispatcher creations;
     private final TargetResolver targets;
     private final SendContext sendContext;
 
@@ -52,8 +53,9 @@ public final class Router implements ClusterAccess {
                 ? shards::callUntilAvailable
                 : new DirectoryCaller(loop, shards, topology, self)::callDirectory;
         relay = new DirectoryRelay(loop, shards);
-        locator = new Locator(loop, shards, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
+        locator = new Locator(loop, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
         operations = new OperationDispatcher(loop, shards, locator);
+        creations = new CreationDispatcher(loop, shards, operations);
         targets = new TargetResolver(loop, caller, shards, topology);
         sendContext = new SendContext(loop, shards, locator, operations, topology);
     }
@@ -76,8 +78,8 @@ public final class Router implements ClusterAccess {
         return relay;
     }
 
-    public Locator getLocator() {
-        return locator;
+    public CreationDispatcher getCreations() {
+        return creations;
     }
 
     public OperationDispatcher getOperations() {
@@ -137,7 +139,8 @@ public final class Router implements ClusterAccess {
                 target,
                 TargetResolver.MIN_MOVE_PROBE_COUNT,
                 placement -> slot.setStep(execute(mailbox, 0, requestId, placement.assignMove(), callback)),
-                failure -> callback.onResult(0, failure)));
+                // An earlier owner of the outbox may have sent the move, so the mailbox must log the refusal.
+                failure -> slot.setStep(execute(mailbox, 0, requestId, new Operation.Refuse(failure), callback))));
         return slot;
     }
 
@@ -147,22 +150,9 @@ public final class Router implements ClusterAccess {
         slot.setStep(targets.resolveTarget(
                 spec.target(),
                 1,
-                placement -> slot.setStep(locator.createMailbox(spec, placement.assignShard(), requestId, callback)),
-                failure -> slot.setStep(failUnlessExists(spec.name(), failure, callback))));
+                placement -> slot.setStep(creations.createMailbox(spec, placement.assignShard(), requestId, callback)),
+                failure -> slot.setStep(creations.failUnlessExists(spec, failure, requestId, callback))));
         return slot;
-    }
-
-    /**
-     * Ends a creation whose target cannot be resolved. Repeating a create succeeds whatever its target. The mailbox
-     * itself must answer, because the directory also lists names that are not yet installed.
-     */
-    public Cancellable failUnlessExists(String name, Failure failure, Consumer<@Nullable Failure> callback) {
-        return execute(
-                name,
-                0,
-                RequestId.NONE,
-                new Operation.Locate(),
-                (_, result) -> callback.accept(result instanceof Failure ? failure : null));
     }
 
     @Override

@@ -6,7 +6,4 @@ import io.postrider.protocol.runtime.Cancellable;
 public interface ShardCall extends Cancellable {
     /** Returns whether the request was sent more than once, so that the response may not cover all its effects. */
     boolean isRetransmitted();
-
-    /** Returns whether some transmission has no response, or a different one, so that it may apply despite a refusal. */
-    boolean hasUnresolvedCopy();
 }

@@ -83,7 +83,6 @@ public final class ShardCaller {
         private ShardCall attempt;
         private Cancellable retryTimer = Cancellable.NONE;
         private int retryCount;
-        private boolean hasUnresolvedAttempt;
 
         RetriedCall(int shardId, Request request, Predicate<Failure> retryCondition, Consumer<Response> callback) {
             this.shardId = shardId;
@@ -95,7 +94,7 @@ public final class ShardCaller {
 
         private void onResponse(Response response) {
             if (response instanceof Failure failure && retryCondition.test(failure)) {
-                hasUnresolvedAttempt = hasUnresolvedCopy();
+
                 retryTimer = Backoff.DEFAULT.scheduleRetry(
                         loop, retryCount++, () -> attempt = callShard(shardId, request, this::onResponse));
             } else {
@@ -106,11 +105,6 @@ public final class ShardCaller {
         @Override
         public boolean isRetransmitted() {
             return retryCount > 0 || attempt.isRetransmitted();
-        }
-
-        @Override
-        public boolean hasUnresolvedCopy() {
-            return hasUnresolvedAttempt || attempt.hasUnresolvedCopy();
         }
 
         @Override

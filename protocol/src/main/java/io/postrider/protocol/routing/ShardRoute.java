@@ -2,14 +2,8 @@ package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.DataResponse;
-import io.postrider.protocol.rpc.DirectoryRequest;
-import io.postrider.protocol.rpc.DirectoryResponse;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
@@ -144,31 +138,10 @@ final class ShardRoute implements LeaderTracker.Listener {
         }
     }
 
-    private static boolean reportsOutcome(Request request) {
-        return request instanceof DirectoryRequest.Create
-                || (request instanceof DataRequest.Execute execute
-                        && execute.groups().stream()
-                                .anyMatch(group -> group.operation().reportsOutcome()));
-    }
-
-    private static boolean containsRefusal(Response response) {
-        return switch (response) {
-            case DataResponse.Executed executed -> executed.results().stream().anyMatch(Failure.class::isInstance);
-            case DirectoryResponse.Locations locations ->
-                locations.results().stream().anyMatch(result -> result.location() == null && result.failure() != null);
-            default -> false;
-        };
-    }
-
     private final class Call implements ShardCall {
         private final long startedAtNs = loop.getNanoTime();
         private final RpcCaller.Exchange exchange;
         private final Consumer<Response> callback;
-
-        /** A former leader's refusal of such a request does not keep its successor from applying a copy. */
-        private final boolean ignoresFormerReceivers;
-
-        private final boolean reportsOutcome;
 
         /** The peer that is expected to respond, or null while the request must be sent. */
         private @Nullable Peer receiver;
@@ -176,22 +149,10 @@ final class ShardRoute implements LeaderTracker.Listener {
         private long retransmitAtNs;
         private int transmitCount;
         private int timeoutCount;
-        private int unansweredCount;
-
-        /** Whether a transmission was unanswered when its receiver was replaced or disconnected. */
-        private boolean hasAbandonedCopy;
-
-        /** A refusal that waits for the responses to the other transmissions. */
-        private @Nullable Response heldRefusal;
-
-        private Cancellable holdTimer = Cancellable.NONE;
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
 
-            ignoresFormerReceivers =
-                    request instanceof DataRequest.Execute || request instanceof DirectoryRequest.Create;
-            reportsOutcome = reportsOutcome(request);
             exchange = caller.openExchange(shardId, request, this::onResponse);
         }
 
@@ -200,54 +161,23 @@ final class ShardRoute implements LeaderTracker.Listener {
                     (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L);
             retransmitAtNs =
                     loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, MAX_RETRANSMIT_TIMEOUT_MS));
-            hasAbandonedCopy |= receiver == null && unansweredCount > 0;
             receiver = peer;
-            unansweredCount++;
             transmitCount++;
             exchange.sendTo(peer);
         }
 
         private void onResponse(Peer sender, Response response) {
             boolean isFromReceiver = receiver != null && receiver.getNodeId() == sender.getNodeId();
-            if (ignoresFormerReceivers && !isFromReceiver) {
-                return;
-            }
-            if (heldRefusal != null) {
-                if (!response.equals(heldRefusal) || --unansweredCount == 0) {
-                    finishCall(heldRefusal);
-                }
-                return;
-            }
-            unansweredCount--;
+
             if (!(response instanceof Response.NotLeader notLeader)) {
                 tracker.recordResponse(sender.getNodeId());
-                if (reportsOutcome && unansweredCount > 0 && !hasAbandonedCopy && containsRefusal(response)) {
-                    holdRefusal(response);
-                } else {
-                    finishCall(response);
-                }
+                cancel();
+                callback.accept(response);
             } else if (isFromReceiver) {
                 receiver = null;
                 tracker.recordNotLeader(sender.getNodeId(), notLeader);
                 tracker.startSearch();
             }
-        }
-
-        /** Without this wait, every refusal that takes longer than the retransmission timeout would be in doubt. */
-        private void holdRefusal(Response refusal) {
-            heldRefusal = refusal;
-            stopTransmissions();
-            holdTimer = loop.schedule(RETRANSMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> finishCall(refusal));
-        }
-
-        private void finishCall(Response response) {
-            cancel();
-            callback.accept(response);
-        }
-
-        @Override
-        public boolean hasUnresolvedCopy() {
-            return hasAbandonedCopy || unansweredCount > 0;
         }
 
         @Override
@@ -258,11 +188,7 @@ final class ShardRoute implements LeaderTracker.Listener {
         @Override
         public void cancel() {
             exchange.close();
-            holdTimer.cancel();
-            stopTransmissions();
-        }
 
-        private void stopTransmissions() {
             unsentCalls.remove(this);
             if (calls.remove(this) && calls.isEmpty()) {
                 tracker.stopSearch();

@@ -99,10 +99,16 @@ public sealed interface DataRequest extends Request {
      */
     record Item(long mailboxId, RequestId requestId, long resumeToken) {}
 
+    /** {@code specHash} identifies the groups and the controller, or is 0 if it is unknown. */
     record Installation(
             List<NamedId> mailboxes,
             List<GroupSpec> groups,
-            @Nullable String controller) {}
+            @Nullable String controller,
+            long specHash) {
+        public Installation(List<NamedId> mailboxes, List<GroupSpec> groups, @Nullable String controller) {
+            this(mailboxes, groups, controller, 0);
+        }
+    }
 
     record NamedId(String name, long mailboxId) {}
 }

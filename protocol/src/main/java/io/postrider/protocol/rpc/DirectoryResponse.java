@@ -31,7 +31,13 @@ public sealed interface DirectoryResponse extends Response {
     /**
      * Usually one component is non-null. Both are if the name is reserved and its shard has not responded. Neither is if an
      * earlier attempt created the mailbox and it has been deleted.
+     *
+     * @param existed in the answer to a creation, whether the name was in use, so that the request created nothing
      */
     record NameResult(
-            @Nullable MailboxLocation location, @Nullable Failure failure) {}
+            @Nullable MailboxLocation location, @Nullable Failure failure, boolean existed) {
+        public NameResult(@Nullable MailboxLocation location, @Nullable Failure failure) {
+            this(location, failure, false);
+        }
+    }
 }

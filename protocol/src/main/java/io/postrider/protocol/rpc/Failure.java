@@ -13,9 +13,4 @@ public record Failure(ErrorCode code, String message, boolean pending) implement
     public Failure(ErrorCode code, String message) {
         this(code, message, false);
     }
-
-    /** Returns this refusal for a request of which a later leader can still receive and apply another copy. */
-    public Failure withUnresolvedCopy() {
-        return new Failure(code, message + "; another transmission of the request may still be applied", true);
-    }
 }

@@ -11,10 +11,6 @@ import org.jspecify.annotations.Nullable;
  * {@code NotHere} or a {@code Failure}. Reads are linearizable.
  */
 public sealed interface Operation {
-    /** Returns whether a refusal tells the caller that the operation had no effect. A refused channel has no messages either way. */
-    default boolean reportsOutcome() {
-        return this instanceof Deduplicated || this instanceof Delete;
-    }
 
     /** An operation that needs a {@code RequestId}. All others take {@code RequestId.NONE}. */
     sealed interface Deduplicated extends Operation {}
@@ -66,7 +62,7 @@ public sealed interface Operation {
      * directory no longer maps the name to this mailbox id.
      */
     @Tag(11)
-    record Delete(boolean force, boolean awaitResult) implements Operation {}
+    record Delete(boolean force, boolean awaitResult) implements Deduplicated {}
 
     @Tag(12)
     record SetController(@Nullable String source) implements Deduplicated {}
@@ -112,4 +108,12 @@ public sealed interface Operation {
     /** Returns the retained {@code LogLines} with ids above {@code afterId}; {@code Pending} while there is none. */
     @Tag(21)
     record ReadLog(long afterId) implements Read {}
+
+    /** Makes {@code failure} the result of the request id, unless another copy of the request was logged first. */
+    @Tag(22)
+    record Refuse(Failure failure) implements Deduplicated {}
+
+    /** Fails unless a creation with {@code groups} and {@code controller} may report success for this existing mailbox. */
+    @Tag(23)
+    record VerifyCreation(List<GroupSpec> groups, @Nullable String controller) implements Read {}
 }

@@ -51,6 +51,13 @@ public final class Refusals {
                         subject + " has " + byteCount + " bytes; " + limitName + " is " + limit);
     }
 
+    /** Returns the refusal to create the mailbox {@code name} while its predecessor is being deleted. */
+    public static Failure describeDeletion(String name) {
+        return new Failure(
+                ErrorCode.MAILBOX_DELETING,
+                "mailbox '" + name + "' is being deleted; create it after deleteMailbox has returned");
+    }
+
     public static Failure createWrongShardFailure(Request request, int shardId) {
         return new Failure(
                 ErrorCode.INVALID_ARGUMENT,

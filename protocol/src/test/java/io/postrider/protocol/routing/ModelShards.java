@@ -1,6 +1,7 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.ErrorCode;
@@ -95,7 +96,9 @@ public final class ModelShards {
             case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);
             case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names());
             case DirectoryRequest.Create create -> {
-                create.mailboxes().forEach(mailbox -> createMailbox(mailbox.name(), mailbox.shardId()));
+                create.mailboxes().stream()
+                        .filter(mailbox -> ShardIds.isDataShard(mailbox.shardId()))
+                        .forEach(mailbox -> createMailbox(mailbox.name(), mailbox.shardId()));
                 yield lookUpNames(create.mailboxes().stream()
                         .map(DirectoryRequest.NewMailbox::name)
                         .toList());

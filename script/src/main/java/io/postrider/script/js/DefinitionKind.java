@@ -13,7 +13,10 @@ enum DefinitionKind {
             "handler",
             "on",
             "createBriefcase, migrateBriefcase, onAttach, onMessage, onTimer, onArrival, onFailover, onDetach"),
-    CONTROLLER("hook", "allow", "allowCreate, allowAttach, allowMove, allowArrival, allowSender");
+    CONTROLLER(
+            "hook",
+            "allow",
+            "allowCreate, allowAttach, allowMove, allowArrival, allowSender, allowDetach, allowDelete, allowSubscribe");
 
     private final String noun;
     private final Pattern reservedName;

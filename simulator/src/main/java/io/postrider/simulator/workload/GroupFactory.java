@@ -1,6 +1,10 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
@@ -17,10 +21,13 @@ import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Defines groups with unique code, by which it recognizes a request that takes effect twice or without a commit. */
+/** Defines groups with unique code, by which it recognizes a request that takes effect twice, without a commit or despite a refusal. */
 final class GroupFactory implements HistoryListener {
     static final List<String> NAMES = List.of("first", "second", "messages", "timers");
 
@@ -32,7 +39,12 @@ final class GroupFactory implements HistoryListener {
     private final List<Origin> origins = new ArrayList<>();
 
     /** {@code run} is null for the request of a client. */
-    private record Origin(@Nullable Run run, boolean isCreation, long timeMs, List<MailboxHistory> attachedTo) {}
+    private record Origin(
+            @Nullable Run run,
+            boolean isCreation,
+            long timeMs,
+            List<MailboxHistory> attachedTo,
+            Set<String> refusedNames) {}
 
     GroupFactory(CheckedCluster checked) {
         this.checked = checked;
@@ -46,7 +58,7 @@ final class GroupFactory implements HistoryListener {
             case "timers" -> Handler.ATTACH.getMask() | Handler.TIMER.getMask() | Handler.ARRIVAL.getMask();
             default -> Handler.ALL_MASK;
         };
-        origins.add(new Origin(run, isCreation, history.getNowMs(), new ArrayList<>()));
+        origins.add(new Origin(run, isCreation, history.getNowMs(), new ArrayList<>(), new HashSet<>()));
         GroupSpec.ErrorPolicy onError = cluster.getScheduler().drawElement(List.of(GroupSpec.ErrorPolicy.values()));
         return HandlerRuntime.defineGroup(name, Integer.toString(origins.size() - 1), handlerMask, onError);
     }
@@ -72,20 +84,68 @@ final class GroupFactory implements HistoryListener {
         };
     }
 
+    /** Returns whether the request with {@code spec} has taken effect on a mailbox named {@code name}. */
+    boolean wasAttached(GroupSpec spec, String name) {
+        return getOrigin(spec).attachedTo().stream().anyMatch(mailbox -> mailbox.name.equals(name));
+    }
+
+    /** Requires that the request with {@code specs}, which was reported as not applied to {@code name}, never takes effect there. */
+    void recordRefusal(List<GroupSpec> specs, String name, ErrorCode code) {
+        for (GroupSpec spec : specs) {
+            // A deleted mailbox no longer knows its requests.
+            if (code != ErrorCode.MAILBOX_NOT_FOUND && isRetained(getOrigin(spec))) {
+                getOrigin(spec).refusedNames().add(name);
+                checked.require(
+                        Property.OPERATIONS,
+                        !wasAttached(spec, name),
+                        () -> "group " + spec.name() + " was attached to " + name + " and refused with " + code);
+            }
+        }
+    }
+
+    @Override
+    public void onCommandCommitted(int shardId, long term, Command command) {
+        if (!(command instanceof Command.CompleteControl complete) || complete.failure() == null) {
+            return;
+        }
+        MailboxHistory source = Objects.requireNonNull(history.mailboxes.get(complete.mailboxId()));
+        Outbox outbox = source.state.getOrCreateOutbox();
+        if (outbox.getControlSequence() == complete.sequence()) {
+            ErrorCode code = complete.failure().code();
+            switch (Objects.requireNonNull(outbox.findReleasedControl()).effect()) {
+                case Effect.CreateMailbox(MailboxSpec spec) -> recordRefusal(spec.groups(), spec.name(), code);
+                case Effect.AttachGroups attach -> recordRefusal(attach.groups(), attach.mailbox(), code);
+                default -> {}
+            }
+        }
+    }
+
+    private Origin getOrigin(GroupSpec spec) {
+        return origins.get(Integer.parseInt(new String(spec.code().content(), StandardCharsets.UTF_8)));
+    }
+
+    /** Returns whether the cluster must still know the outcome of the request. */
+    private boolean isRetained(Origin origin) {
+        long retentionMs = (long) REQUEST_RETENTION_SWEEPS
+                * cluster.getSpec().settings().shard().sweepPeriodMs();
+        return origin.isCreation() || history.getNowMs() - origin.timeMs() < retentionMs / 2;
+    }
+
     @Override
     public void onGroupAttached(GroupHistory group) {
-        Origin origin = origins.get(
-                Integer.parseInt(new String(group.state.definition.code().content(), StandardCharsets.UTF_8)));
+        Origin origin = getOrigin(group.state.definition.toSpec());
         Run run = origin.run();
         checked.require(
                 Property.P3,
                 run == null || history.findCommittingGroup(run) != null,
                 () -> group + " was attached by the uncommitted " + run);
-        long retentionMs = (long) REQUEST_RETENTION_SWEEPS
-                * cluster.getSpec().settings().shard().sweepPeriodMs();
+        checked.require(
+                Property.OPERATIONS,
+                !origin.refusedNames().contains(group.mailbox.name) || !isRetained(origin),
+                () -> group + " was attached after its request was refused");
         boolean isRepeated = origin.isCreation()
                 ? !origin.attachedTo().isEmpty()
-                : origin.attachedTo().contains(group.mailbox) && history.getNowMs() - origin.timeMs() < retentionMs / 2;
+                : origin.attachedTo().contains(group.mailbox) && isRetained(origin);
         checked.require(
                 run == null ? Property.OPERATIONS : Property.P3,
                 !isRepeated,

@@ -1,5 +1,6 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.DetachedGroup;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,10 @@ final class Operator {
     private final CheckedCluster checked;
     private final History history;
     private final CallTracker calls;
+    private final GroupFactory groupFactory;
 
-    Operator(CheckedCluster checked, CallTracker calls) {
+    Operator(CheckedCluster checked, CallTracker calls, GroupFactory groupFactory) {
+        this.groupFactory = groupFactory;
         this.checked = checked;
         this.calls = calls;
         history = checked.history();
@@ -45,16 +49,31 @@ final class Operator {
     void createMailbox(MailboxSpec spec) {
         MailboxHistory existing = history.findMailbox(spec.name());
         long incarnationCount = countIncarnations(spec.name());
-        boolean mayBeListed = history.getShadows().stream()
-                .flatMap(shadow -> shadow.getState().deletions.values().stream())
-                .anyMatch(deletion -> deletion.name().equals(spec.name()));
+        boolean existed = existing != null && !existing.isDeletionStarted();
         calls.trackCall(
                 "createMailbox",
                 spec.name(),
-                client.createMailbox(spec),
-                _ -> require(
-                        existing != null || mayBeListed || countIncarnations(spec.name()) > incarnationCount,
-                        () -> "createMailbox returned, but no mailbox " + spec.name() + " existed"));
+                checkRefusals(client.createMailbox(spec), spec.groups()),
+                _ -> {
+                    require(
+                            existed || countIncarnations(spec.name()) > incarnationCount,
+                            () -> "createMailbox returned, but no mailbox " + spec.name() + " existed");
+                    require(
+                            spec.groups().stream().allMatch(group -> groupFactory.wasAttached(group, spec.name())),
+                            () -> "createMailbox returned, but " + spec.name() + " did not get its groups");
+                },
+                ErrorCode.GROUP_CONFLICT);
+    }
+
+    private CompletableFuture<Void> checkRefusals(CompletableFuture<Void> call, List<GroupSpec> specs) {
+        calls.runAfterCompletion(call, () -> {
+            if (call.isCompletedExceptionally() && call.exceptionNow() instanceof BulkException exception) {
+                exception
+                        .getFailed()
+                        .forEach((name, error) -> groupFactory.recordRefusal(specs, name, error.getCode()));
+            }
+        });
+        return call;
     }
 
     private long countIncarnations(String name) {
@@ -108,7 +127,7 @@ final class Operator {
         calls.trackCall(
                 "attachGroup " + spec.name(),
                 selector,
-                client.attachGroup(Selector.of(selector), spec),
+                checkRefusals(client.attachGroup(Selector.of(selector), spec), List.of(spec)),
                 _ -> require(
                         mailbox == null || mailbox.isDeletionStarted() || mailbox.groups.size() > groupCount,
                         () -> "attachGroup returned, but " + mailbox + " got no group"),

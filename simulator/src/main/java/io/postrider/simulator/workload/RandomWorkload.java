@@ -41,9 +41,9 @@ public final class RandomWorkload {
         checked.history().addListener(groups);
         handlers = new RandomHandlers(cluster, checked.history(), groups, profile);
         cluster.getHandlers().setBehavior(handlers);
-        operators = List.of(new Operator(checked, calls), new Operator(checked, calls));
+        operators = List.of(new Operator(checked, calls, groups), new Operator(checked, calls, groups));
         cleanupCalls = new CallTracker(checked);
-        cleanupOperator = new Operator(checked, cleanupCalls);
+        cleanupOperator = new Operator(checked, cleanupCalls, groups);
         actions = new ActionMix(cluster);
         new Devices(checked, profile).addActions(actions);
         addControlActions();

@@ -201,7 +201,7 @@ class ReconciliationTest {
             fixture.getClient()
                     .router()
                     .getOperations()
-                    .executeAt(OTHER_NAME, location, RequestId.NONE, new Operation.Delete(true, true), (_, _) -> {
+                    .executeAt(OTHER_NAME, location, new RequestId(1, 1), new Operation.Delete(true, true), (_, _) -> {
                         isDeleted.set(true);
                         delivery.run();
                     });

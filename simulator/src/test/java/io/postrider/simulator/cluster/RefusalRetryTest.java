@@ -76,7 +76,7 @@ class RefusalRetryTest {
     }
 
     @Test
-    void lateRefusalOfAFormerLeaderIsIgnored() {
+    void nextLeaderRepeatsTheRefusalOfAFormerLeader() {
         SimulatedMachine leaderMachine = fixture.getMachine(0);
         setHeapFull(true);
         holdResponses();
@@ -87,38 +87,38 @@ class RefusalRetryTest {
         cluster.waitUntil("the next leader has answered", () -> heldResponses.size() > 1);
         heldResponses.forEach(Runnable::run);
 
-        fixture.await(attachment);
+        assertRefused(attachment, ErrorCode.LIMIT_EXCEEDED);
+        assertThat(fixture.describeMailbox("rig").groups()).isEmpty();
     }
 
     @Test
-    void refusedCreateIsUnknownWhileACopyCanReachALaterLeader() {
-        assertUnknownUntilCopyArrives(
+    void laterLeaderIgnoresACopyOfARefusedCreate() {
+        refuseAndDeliverCopy(
                 ShardIds.getDirectoryShard("new"), () -> fixture.getOperator().createMailbox("new", Target.ANY));
 
-        assertThat(fixture.await(fixture.getOperator().describeMailbox("new"))).isPresent();
+        assertThat(fixture.await(fixture.getOperator().describeMailbox("new"))).isEmpty();
     }
 
     @Test
-    void refusedAttachIsUnknownWhileACopyCanReachALaterLeader() {
-        assertUnknownUntilCopyArrives(getShardId(), this::attachGroup);
-
-        assertThat(fixture.describeMailbox("rig").groups()).hasSize(1);
+    void laterLeaderIgnoresACopyOfARefusedAttach() {
+        refuseAndDeliverCopy(getShardId(), this::attachGroup);
+        assertThat(fixture.describeMailbox("rig").groups()).isEmpty();
     }
 
     @Test
-    void refusedAttachIsUnknownWhileACopyCanReachAFormerShard() {
+    void formerShardIgnoresACopyOfARefusedAttach() {
         fixture.await(fixture.getOperator().setController(ControllerScope.CLUSTER, "allowAttach"));
         ClusterClient mover = cluster.addClient(Role.OPERATOR).operations();
         fixture.await(mover.moveMailbox(Selector.of("rig"), Target.ofMachine("machine-1")));
         List<Runnable> heldRequests = holdFirstTransmission();
 
-        assertFailed(attachGroup(), ErrorCode.VETOED, Outcome.UNKNOWN);
+        assertRefused(attachGroup(), ErrorCode.VETOED);
 
         fixture.await(mover.setController(ControllerScope.CLUSTER, null));
         fixture.await(mover.moveMailbox(Selector.of("rig"), Target.ofMachine("machine-0")));
         heldRequests.forEach(Runnable::run);
         fixture.runFor(1000);
-        assertThat(fixture.describeMailbox("rig").groups()).hasSize(1);
+        assertThat(fixture.describeMailbox("rig").groups()).isEmpty();
     }
 
     /** A later leader may have applied an earlier copy. */
@@ -145,7 +145,7 @@ class RefusalRetryTest {
         fixture.runFor(SLOW_CONTROLLER_MS - 1000);
         fixture.getMachine(0).resume();
 
-        assertFailed(attachment, ErrorCode.VETOED, Outcome.UNKNOWN);
+        assertRefused(attachment, ErrorCode.VETOED);
     }
 
     @Test
@@ -165,12 +165,12 @@ class RefusalRetryTest {
     }
 
     /** Delivers the first transmission of {@code call} after a refusal and two changes of the leader of {@code shardId}. */
-    private void assertUnknownUntilCopyArrives(int shardId, Supplier<CompletableFuture<?>> call) {
+    private void refuseAndDeliverCopy(int shardId, Supplier<CompletableFuture<?>> call) {
         SimulatedMachine leaderMachine = cluster.findLeader(shardId).getNode().getMachine();
         setHeapFull(true);
         List<Runnable> heldRequests = holdFirstTransmission();
 
-        assertFailed(call.get(), ErrorCode.LIMIT_EXCEEDED, Outcome.UNKNOWN);
+        assertRefused(call.get(), ErrorCode.LIMIT_EXCEEDED);
 
         setHeapFull(false);
         leaderMachine.pause();
@@ -236,14 +236,11 @@ class RefusalRetryTest {
     }
 
     private void assertRefused(CompletableFuture<?> call, ErrorCode code) {
-        assertFailed(call, code, Outcome.NOT_APPLIED);
-    }
 
-    private void assertFailed(CompletableFuture<?> call, ErrorCode code, Outcome outcome) {
         cluster.waitUntil("the call ends", call::isDone);
         assertThat(call.exceptionNow()).isInstanceOfSatisfying(PostriderException.class, failure -> {
             assertThat(failure.getCode()).isEqualTo(code);
-            assertThat(failure.getOutcome()).isEqualTo(outcome);
+            assertThat(failure.getOutcome()).isEqualTo(Outcome.NOT_APPLIED);
         });
     }
 }

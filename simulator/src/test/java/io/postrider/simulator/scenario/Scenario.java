@@ -1,13 +1,17 @@
 package io.postrider.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.core.directory.DirectoryCommand;
 import io.postrider.core.shard.ShardSettings;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
@@ -162,6 +166,15 @@ public final class Scenario {
 
     public void waitUntilHandled(String name) {
         cluster.await(operator.waitUntilHandled(Selector.of(name)));
+    }
+
+    /** Waits until {@code call} fails, and requires {@code code} and a message that contains {@code text}. */
+    public PostriderException assertFailure(CompletableFuture<?> call, ErrorCode code, String text) {
+        cluster.waitUntil("the call ends", call::isDone);
+        PostriderException exception = (PostriderException) call.exceptionNow();
+        assertThat(exception).hasMessageContaining(text);
+        assertThat(exception.getCode()).isEqualTo(code);
+        return exception;
     }
 
     /** Opens a sender on a new device. It is unnamed if {@code name} is null. */
