@@ -145,7 +145,7 @@ public class JavaHandlerTest {
                 .contains("non-final field 'count'");
     }
 
-    private static GroupDefinition defineSource(String source, int timeoutMs) {
+    static GroupDefinition defineSource(String source, int timeoutMs) {
         GroupCode code =
                 new GroupCode(GroupCode.Language.JAVA_SOURCE, source.getBytes(StandardCharsets.UTF_8), "Check", -1);
         return Fixtures.defineGroup(code, Map.of("limit", 85), timeoutMs);

@@ -1,14 +1,11 @@
 package io.postrider.script.jvm;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.value.ValueReader;
-import io.postrider.protocol.value.ValueWriter;
+import io.postrider.protocol.value.AnnotatedValue;
 import io.postrider.protocol.value.Values;
-import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.MessageRecord;
 import io.postrider.script.worker.RunMonitor;
@@ -27,11 +24,18 @@ final class JavaGroup extends LiveGroup {
 
     private final JavaContext context;
     private final HandlerGroup<Object> handlers;
+    private final BriefcaseCodec codec;
 
-    JavaGroup(JavaContext context, HandlerGroup<Object> handlers, String mailbox, GroupDefinition definition) {
+    JavaGroup(
+            JavaContext context,
+            HandlerGroup<Object> handlers,
+            BriefcaseCodec codec,
+            String mailbox,
+            GroupDefinition definition) {
         super(definition);
         this.context = context;
         this.handlers = handlers;
+        this.codec = codec;
         this.mailbox = mailbox;
     }
 
@@ -50,7 +54,7 @@ final class JavaGroup extends LiveGroup {
             case ATTACH ->
                 briefcase = handlers.createBriefcase(
                         context.reader.reset(getParams(getDefinition())).readValue());
-            case REPLACE -> briefcase = handlers.migrateBriefcase(readCommitted());
+            case REPLACE -> briefcase = codec.decode(getCommitted(), handlers::migrateBriefcase);
             default -> decodeBriefcase();
         }
         switch (handler) {
@@ -70,10 +74,21 @@ final class JavaGroup extends LiveGroup {
             return null;
         }
         BriefcaseChange previous = getCommitted();
-        BriefcaseChange complete = commitComplete(encodeBriefcase());
+        RunMonitor monitor = beginRun();
+        byte[] stored = codec.encode(briefcase);
+        monitor.endRun();
+        BriefcaseChange complete = commitComplete(stored);
         return previous instanceof BriefcaseChange.Patch before && complete instanceof BriefcaseChange.Patch after
                 ? computeDifference(before, after)
                 : complete;
+    }
+
+    @Override
+    protected BriefcaseChange splitFields(byte[] stored) {
+        AnnotatedValue whole = AnnotatedValue.parse(stored);
+        return super.splitFields(whole.value()) instanceof BriefcaseChange.Patch fields
+                ? TypeHint.annotateFields(fields, whole)
+                : new BriefcaseChange.Whole(stored);
     }
 
     @Override
@@ -100,31 +115,8 @@ final class JavaGroup extends LiveGroup {
 
     private void decodeBriefcase() {
         if (briefcase == NOT_DECODED) {
-            briefcase = handlers.readBriefcase(readCommitted());
+            briefcase = codec.decode(getCommitted(), handlers::readBriefcase);
         }
-    }
-
-    private ValueReader readCommitted() {
-        return context.reader.reset(Values.encodeBriefcase(getCommitted()));
-    }
-
-    private byte[] encodeBriefcase() {
-        ValueWriter writer = new ValueWriter();
-        RunMonitor monitor = beginRun();
-        handlers.writeBriefcase(briefcase, writer);
-        monitor.endRun();
-        byte[] value = writer.toByteArray();
-        if (value.length > context.limits.maxBriefcaseBytes()) {
-            throw new LimitExceededException("briefcase has " + value.length + " bytes; maxBriefcaseBytes is "
-                    + context.limits.maxBriefcaseBytes());
-        }
-        try {
-            context.validateValue(value);
-        } catch (MalformedDataException exception) {
-            throw new IllegalArgumentException(
-                    "writeBriefcase did not write one valid value: " + exception.getMessage(), exception);
-        }
-        return value;
     }
 
     /** Returns the changed keys, null if there is none, or {@code after} if a patch cannot express its key order. */

@@ -25,7 +25,11 @@ public final class JavaRuntime implements LanguageRuntime {
     private final JavaContext context;
     private final RunMonitor monitor;
     /** An entry lasts while a shard or a slot refers to its definition. */
-    private final Map<GroupDefinition, HandlerGroup<Object>> instances = new WeakHashMap<>();
+    private final Map<GroupDefinition, Instance> instances = new WeakHashMap<>();
+
+    private final RecentCache<HandlerClassLoader, Instance> instancesByLoader = new RecentCache<>(16);
+
+    private record Instance(HandlerClassLoader loader, HandlerGroup<Object> handlers, BriefcaseCodec codec) {}
 
     private JavaRuntime(
             RecentCache<String, HandlerClassLoader> loadersByCodeHash, Limits limits, RunContext runContext) {
@@ -42,8 +46,15 @@ public final class JavaRuntime implements LanguageRuntime {
 
     @Override
     public LiveGroup createGroup(String mailbox, GroupDefinition definition) {
-        return new JavaGroup(
-                context, instances.computeIfAbsent(definition, this::instantiateGroup), mailbox, definition);
+        Instance instance = instances.get(definition);
+        if (instance == null || instance.loader != instance.loader.getCurrent()) {
+            HandlerClassLoader loader = loadersByCodeHash
+                    .get(definition.codeHash(), () -> new HandlerClassLoader(definition.code()))
+                    .getCurrent();
+            instance = instancesByLoader.get(loader, () -> instantiateGroup(loader, definition));
+            instances.put(definition, instance);
+        }
+        return new JavaGroup(context, instance.handlers, instance.codec, mailbox, definition);
     }
 
     @Override
@@ -61,9 +72,7 @@ public final class JavaRuntime implements LanguageRuntime {
     }
 
     @SuppressWarnings("unchecked")
-    private HandlerGroup<Object> instantiateGroup(GroupDefinition definition) {
-        HandlerClassLoader loader =
-                loadersByCodeHash.get(definition.codeHash(), () -> new HandlerClassLoader(definition.code()));
+    private Instance instantiateGroup(HandlerClassLoader loader, GroupDefinition definition) {
         String className = definition.code().className();
         String subject = "class '" + className + "' of group '" + definition.name() + "'";
         if (!loader.hasClass(className)) {
@@ -73,9 +82,12 @@ public final class JavaRuntime implements LanguageRuntime {
             Class<?> type = loader.loadClass(className);
             checkClass(subject, type);
             monitor.beginJavaRun();
-            Object instance = type.getConstructor().newInstance();
+            Constants statics = loader.getStatics();
+            HandlerGroup<Object> handlers =
+                    (HandlerGroup<Object>) type.getConstructor().newInstance();
+            Constants constants = new Constants(statics, handlers);
             monitor.endRun();
-            return (HandlerGroup<Object>) instance;
+            return new Instance(loader, handlers, new BriefcaseCodec(handlers, loader, constants, context));
         } catch (InvocationTargetException | ExceptionInInitializerError failure) {
             throw new IllegalArgumentException(subject + " failed to initialize: " + failure.getCause(), failure);
         } catch (ReflectiveOperationException exception) {

@@ -1,0 +1,129 @@
+package io.postrider.script.jvm;
+
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.handler.HandlerGroup;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.value.ValueReader;
+import io.postrider.protocol.value.Values;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the live and the stored briefcases of one handler instance. Its methods run handler code. */
+final class BriefcaseCodec {
+    private final HandlerGroup<Object> handlers;
+    private final HandlerClassLoader loader;
+    private final Constants constants;
+    private final JavaContext context;
+    private final BriefcaseReader reader;
+    private final Map<Class<?>, List<Field>> fieldsByClass = new HashMap<>();
+
+    BriefcaseCodec(HandlerGroup<Object> handlers, HandlerClassLoader loader, Constants constants, JavaContext context) {
+        this.handlers = handlers;
+        this.loader = loader;
+        this.constants = constants;
+        this.context = context;
+        reader = new BriefcaseReader(constants);
+    }
+
+    Object decode(BriefcaseChange stored, Function<ValueReader, Object> read) {
+        byte[] value = Values.encodeBriefcase(stored);
+        return reader.readBriefcase(value, TypeHint.collectHints(stored, value.length), read);
+    }
+
+    /** Throws {@link IllegalArgumentException} if the group has state that the result would not restore. */
+    byte[] encode(Object briefcase) {
+        constants.checkUnchanged();
+        BriefcaseWriter writer = writeBriefcase(briefcase);
+        byte[] value = writer.toByteArray();
+        try {
+            context.validateValue(value);
+        } catch (MalformedDataException exception) {
+            throw new IllegalArgumentException(
+                    "writeBriefcase did not write one valid value: " + exception.getMessage(), exception);
+        }
+        List<TypeHint> hints = writer.getHints();
+        if (briefcase != null && !listFields(briefcase.getClass()).isEmpty()) {
+            checkFields(briefcase, () -> reader.readBriefcase(value, hints, handlers::readBriefcase));
+        }
+        return TypeHint.annotateValue(value, 0, hints);
+    }
+
+    private BriefcaseWriter writeBriefcase(Object briefcase) {
+        BriefcaseWriter writer = new BriefcaseWriter(constants, context.limits.maxBriefcaseBytes());
+        handlers.writeBriefcase(briefcase, writer);
+        writer.checkSize();
+        return writer;
+    }
+
+    /**
+     * Refuses a field that comes back with another value and has no effect on what is written. A field that has one,
+     * such as the start index of a ring buffer, may be normalized.
+     */
+    private void checkFields(Object briefcase, Supplier<Object> restore) {
+        Object restored = restore.get();
+        if (!briefcase.getClass().isInstance(restored)) {
+            return;
+        }
+        for (Field field : listFields(briefcase.getClass())) {
+            Object expected = Constants.readField(field, briefcase);
+            Object actual = Constants.readField(field, restored);
+            if (isLost(expected, actual)) {
+                Object probe = restore.get();
+                byte[] before = writeBriefcase(probe).toByteArray();
+                // An index that is written modulo a length gives the same bytes, but its successor does not.
+                Object successor = switch (expected) {
+                    case Integer number -> (Object) (number + 1);
+                    case Long number -> (Object) (number + 1);
+                    case null, default -> expected;
+                };
+                if (Arrays.equals(before, writeWithField(probe, field, expected))
+                        && Arrays.equals(before, writeWithField(probe, field, successor))) {
+                    throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
+                            + field.getName() + "' of "
+                            + field.getDeclaringClass().getName()
+                            + "; store it, or declare a cache or buffer as transient");
+                }
+            }
+        }
+    }
+
+    private byte @Nullable [] writeWithField(Object probe, Field field, @Nullable Object value) {
+        try {
+            field.set(probe, value);
+            return writeBriefcase(probe).toByteArray();
+        } catch (IllegalAccessException | RuntimeException _) {
+            return null;
+        }
+    }
+
+    /** Containers are compared by size, because their elements may not define {@code equals}. */
+    private static boolean isLost(@Nullable Object expected, @Nullable Object actual) {
+        return switch (expected) {
+            case null -> false;
+            case Collection<?> elements ->
+                elements.size() != (actual instanceof Collection<?> other ? other.size() : 0);
+            case Map<?, ?> map -> map.size() != (actual instanceof Map<?, ?> other ? other.size() : 0);
+            default ->
+                (Scalars.isScalar(expected) || expected instanceof Enum) ? !expected.equals(actual) : actual == null;
+        };
+    }
+
+    private List<Field> listFields(Class<?> briefcaseClass) {
+        return fieldsByClass.computeIfAbsent(
+                briefcaseClass,
+                _ -> Stream.<Class<?>>iterate(briefcaseClass, loader::isOwnClass, Class::getSuperclass)
+                        .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+                        .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
+                                && field.trySetAccessible())
+                        .toList());
+    }
+}

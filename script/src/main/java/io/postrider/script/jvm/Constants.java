@@ -1,0 +1,206 @@
+package io.postrider.script.jvm;
+
+import io.postrider.protocol.value.ValueMap;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Calendar;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Date;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects behind the fields of a group's own classes. Each has a path that is the same on every node, so it keeps
+ * its identity in a briefcase. Those that are mutable are compared with a snapshot before each commit.
+ */
+final class Constants {
+    private static final Map<String, Object> JDK_SINGLETONS = Map.of(
+            "emptyList", Collections.emptyList(),
+            "emptySet", Collections.emptySet(),
+            "emptyMap", Collections.emptyMap(),
+            "naturalOrder", Comparator.naturalOrder(),
+            "reverseOrder", Comparator.reverseOrder(),
+            "caseInsensitiveOrder", String.CASE_INSENSITIVE_ORDER);
+
+    private final HandlerClassLoader loader;
+    private final @Nullable Constants parent;
+    private final IdentityHashMap<Object, String> pathsByObject = new IdentityHashMap<>();
+    private final Map<String, Object> objectsByPath = new HashMap<>();
+    private final Queue<Object> unvisited = new ArrayDeque<>();
+    private final List<Snapshot> snapshots = new ArrayList<>();
+
+    private record Snapshot(String path, BooleanSupplier isUnchanged) {}
+
+    /** Initializes {@code classes} and collects their static fields. */
+    Constants(HandlerClassLoader loader, List<Class<?>> classes) {
+        this.loader = loader;
+        parent = null;
+        JDK_SINGLETONS.forEach(this::addObject);
+        classes.forEach(type -> visitFields(type.getName(), type, null));
+        visitObjects();
+    }
+
+    /** Collects the fields of {@code instance}. */
+    Constants(Constants statics, Object instance) {
+        loader = statics.loader;
+        parent = statics;
+        addObject("this", instance);
+        visitObjects();
+    }
+
+    @Nullable
+    String findPath(Object object) {
+        String path = pathsByObject.get(object);
+        return path != null || parent == null ? path : parent.findPath(object);
+    }
+
+    @Nullable
+    Object findObject(String path) {
+        Object object = objectsByPath.get(path);
+        return object != null || parent == null ? object : parent.findObject(path);
+    }
+
+    /** Throws if a run has changed a constant. Groups that are loaded afterwards get new classes. */
+    void checkUnchanged() {
+        if (parent != null) {
+            parent.checkUnchanged();
+        }
+        for (Snapshot snapshot : snapshots) {
+            if (!snapshot.isUnchanged.getAsBoolean()) {
+                loader.invalidate();
+                throw new IllegalArgumentException("a run has changed " + snapshot.path
+                        + "; keep state in the briefcase, or declare a cache or buffer as transient");
+            }
+        }
+    }
+
+    static @Nullable Object readField(Field field, @Nullable Object owner) {
+        try {
+            return field.get(owner);
+        } catch (IllegalAccessException exception) {
+            throw new IllegalStateException("cannot read " + field, exception);
+        }
+    }
+
+    private void addObject(String path, @Nullable Object object) {
+        if (object != null && !Scalars.isScalar(object) && findPath(object) == null) {
+            pathsByObject.put(object, path);
+            objectsByPath.put(path, object);
+            unvisited.add(object);
+        }
+    }
+
+    private void visitObjects() {
+        for (Object object = unvisited.poll(); object != null; object = unvisited.poll()) {
+            String path = Objects.requireNonNull(pathsByObject.get(object));
+            for (Class<?> type = object.getClass(); loader.isOwnClass(type); type = type.getSuperclass()) {
+                visitFields(path, type, object);
+            }
+            visitContent(path, object);
+        }
+    }
+
+    private void visitFields(String path, Class<?> type, @Nullable Object owner) {
+        for (Field field : type.getDeclaredFields()) {
+            int modifiers = field.getModifiers();
+            if (Modifier.isStatic(modifiers) != (owner == null)
+                    || Modifier.isTransient(modifiers)
+                    || (owner == null && field.isSynthetic())) {
+                continue;
+            }
+            field.setAccessible(true);
+            Object value = readField(field, owner);
+            String fieldPath = path + "." + field.getName();
+            addObject(fieldPath, value);
+            if (!Modifier.isFinal(modifiers)) {
+                snapshots.add(new Snapshot(fieldPath, () -> Scalars.areIdentical(readField(field, owner), value)));
+            }
+        }
+    }
+
+    private void visitContent(String path, Object object) {
+        switch (object) {
+            case Object[] array -> visitElements(path, true, array::clone);
+            case Collection<?> elements -> visitElements(path, !isImmutable(elements), elements::toArray);
+            case Map<?, ?> map -> {
+                visitElements(
+                        path + ".keys", !isImmutable(map), () -> map.keySet().toArray());
+                visitElements(
+                        path + ".values", !isImmutable(map), () -> map.values().toArray());
+            }
+            case ValueMap map -> addObject(path + ".entries", map.entries());
+            case Optional<?> optional -> addObject(path + ".value", optional.orElse(null));
+            case AtomicReference<?> reference -> visitElements(path, true, () -> new Object[] {reference.get()});
+            case ThreadLocal<?> _ ->
+                throw new IllegalArgumentException(path
+                        + " is a ThreadLocal; keep state in the briefcase, or declare a cache or buffer as transient");
+            case BitSet _, Date _, Calendar _, ByteBuffer _ -> watchValue(path, object::hashCode);
+            case Number _,
+                    CharSequence _,
+                    AtomicBoolean _,
+                    AtomicIntegerArray _,
+                    AtomicLongArray _,
+                    IntSummaryStatistics _,
+                    LongSummaryStatistics _,
+                    DoubleSummaryStatistics _ -> watchValue(path, object::toString);
+            default -> {
+                if (object.getClass().isArray()) {
+                    int length = Array.getLength(object);
+                    Object copy = Array.newInstance(object.getClass().getComponentType(), length);
+                    System.arraycopy(object, 0, copy, 0, length);
+                    snapshots.add(new Snapshot(path, () -> Objects.deepEquals(object, copy)));
+                }
+            }
+        }
+    }
+
+    private void watchValue(String path, Supplier<Object> readValue) {
+        Object expected = readValue.get();
+        snapshots.add(new Snapshot(path, () -> expected.equals(readValue.get())));
+    }
+
+    private void visitElements(String path, boolean isMutable, Supplier<Object[]> readElements) {
+        Object[] expected = readElements.get();
+        for (int index = 0; index < expected.length; index++) {
+            addObject(path + "[" + index + "]", expected[index]);
+        }
+        if (isMutable) {
+            snapshots.add(new Snapshot(
+                    path,
+                    () -> Arrays.equals(
+                            expected,
+                            readElements.get(),
+                            (first, second) -> Scalars.areIdentical(first, second) ? 0 : 1)));
+        }
+    }
+
+    private static boolean isImmutable(Object container) {
+        return container instanceof ImmutableMap
+                || container instanceof ImmutableSet
+                || JDK_SINGLETONS.values().stream().anyMatch(singleton -> singleton == container)
+                || container.getClass().getNestHost() == List.of().getClass().getNestHost();
+    }
+}

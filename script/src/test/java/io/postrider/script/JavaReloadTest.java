@@ -1,0 +1,222 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A Java handler's result must not depend on when its briefcase is committed and loaded. */
+class JavaReloadTest {
+    private static final String CONSTANTS = """
+            static final Map<String, Object> HEATING = Map.of("name", "heating", "max", 250L);
+            static final Comparator<String> BY_LENGTH = Comparator.comparing(String::length);
+            final List<Object> steps = List.of(List.of("load"), List.of("load"), new ValueMap(Map.of(1, 2)));
+            """;
+
+    private static final List<String> EXPRESSIONS = """
+            7L
+            1L << 60
+            1000
+            20.0
+            -0.0
+            0.1f
+            (short) 3
+            (byte) 3
+            "heating"
+            "heat" + "ing".repeat(1)
+            BigInteger.TEN
+            new BigDecimal("1.10")
+            new AtomicLong(5)
+            Instant.ofEpochSecond(1, 5)
+            new byte[] {1}
+            HEATING
+            steps.get(1)
+            steps.get(2)
+            new ValueMap(HEATING)
+            new ValueMap(new TreeMap<>(Map.of("k", 1L)))
+            message.getBody()
+            new ArrayList<>(List.of(1L))
+            new LinkedList<>()
+            new ArrayDeque<>()
+            new Stack<>()
+            new PriorityQueue<>(Comparator.reverseOrder())
+            new HashSet<>(1000)
+            new TreeSet<>(BY_LENGTH)
+            new HashMap<>(1000)
+            new TreeMap<>()
+            new LinkedHashMap<>(4, 0.75f, true)
+            new HashMap<>() {{ put("k", 1.0); }}
+            ((java.util.function.Supplier<Object>) HashMap::new).get()
+            Stream.of("b", "aa", "c").collect(Collectors.groupingBy(text -> "k" + text.length(), Collectors.toSet()))
+            Arrays.<Object>asList(1, 2)
+            List.of(1, 2, 3)
+            Stream.of(1, 2, 3).toList()
+            Set.of("c", "a", "b")
+            Map.of("c", 1, "a", new ArrayList<>())
+            Collections.emptyList()
+            Collections.singletonList(1L)
+            other instanceof List list ? Collections.unmodifiableList(list) : other
+            other instanceof Map map ? Collections.unmodifiableMap(map) : other
+            other instanceof Map map ? new ValueMap(map) : other
+            other instanceof List list ? Collections.synchronizedList(list) : other
+            other instanceof Set set ? Collections.unmodifiableCollection(set) : other
+            new ArrayList<>(Arrays.asList(other, other))
+            other""".lines().toList();
+
+    private static final List<String> OPERATIONS = """
+            ((Collection) value).add("k" + number * 37)
+            ((Collection) value).remove("k" + number * 37)
+            ((Collection) value).contains(null)
+            ((List) value).set(0, (long) number)
+            ((List) value).getFirst() == other
+            ((Queue) value).poll()
+            ((Map) value).put("k" + number * 37, (double) number)
+            ((Map) value).get("k" + number * 37)
+            ((AtomicLong) value).incrementAndGet()
+            ((byte[]) value)[0]++
+            value == other || value == HEATING || value == "heating" || value == steps.get(1)
+            value.equals(other)
+            value.getClass().isAnonymousClass() ? LinkedHashMap.class : value.getClass()
+            value""".lines().toList();
+
+    @Test
+    void randomProgramsDoNotDependOnReloads() {
+        StringBuilder cases = new StringBuilder();
+        for (int index = 0; index < EXPRESSIONS.size(); index++) {
+            cases.append("case %d -> state.put(key, %s);\n".formatted(-1 - index, EXPRESSIONS.get(index)));
+        }
+        for (int index = 0; index < OPERATIONS.size(); index++) {
+            cases.append("case %d -> %s;\n".formatted(index, OPERATIONS.get(index)));
+        }
+        GroupDefinition definition = defineGroup(CONSTANTS, """
+                List<Integer> instruction = (List) message.getBody();
+                String key = "slot" + instruction.get(1);
+                Object value = state.get(key), other = state.get("slot" + instruction.get(2)), result;
+                int number = instruction.get(3);
+                state.put("padding", " ".repeat(instruction.get(4)));
+                try { result = switch (instruction.get(0)) { %s default -> null; }; }
+                catch (RuntimeException exception) { result = exception.getClass(); }
+                state.merge("trace", String.valueOf(result).replaceAll("@\\\\w+", ""), (trace, line) -> trace + "|" + line);
+                """.formatted(cases));
+        for (int seed = 0; seed < 500; seed++) {
+            Random random = new Random(seed * 7919L);
+            int paddingLength = seed % 2 * 5000;
+            ReloadComparison.compareSchedules(
+                    definition,
+                    Stream.generate(() -> List.of(
+                                    random.nextInt(4) == 0
+                                            ? -1 - random.nextInt(EXPRESSIONS.size())
+                                            : random.nextInt(OPERATIONS.size()),
+                                    random.nextInt(2),
+                                    random.nextInt(2),
+                                    random.nextInt(4),
+                                    paddingLength))
+                            .limit(60)
+                            .toList());
+        }
+    }
+
+    @Test
+    void typesAliasesViewsAndConstantsSurviveAReload() {
+        GroupDefinition definition = defineGroup(CONSTANTS, """
+                if (state.isEmpty()) {
+                    List<Object> run = new ArrayList<>();
+                    state.putAll(Map.of("ids", new HashSet<>(), "run", run, "view", Collections.unmodifiableList(run), "phase", HEATING));
+                }
+                state.put("isNew", ((Set) state.get("ids")).add(7L));
+                state.put("isHeating", state.get("phase") == HEATING);
+                ((List) state.get("run")).add(message.getBody());""");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2)))
+                .isEqualTo("{'ids':{'$set':[7]},'run':[1,2],'view':[1,2],'phase':{'name':'heating','max':250},"
+                        + "'isNew':false,'isHeating':true}");
+    }
+
+    @Test
+    void replacementKeepsOnlyUnchangedConstantsIdentical() {
+        String statements = """
+                state.putIfAbsent("stored", List.of(HEATING, steps));
+                state.put("identical", List.of(((List) state.get("stored")).get(0) == HEATING, ((List) state.get("stored")).get(1) == steps));""";
+        try (TestGroup group = new TestGroup(defineGroup(CONSTANTS, statements))) {
+            group.commit(1);
+            group.replace(defineGroup(CONSTANTS.replace("250", "300"), statements));
+            group.commit(2);
+            assertThat(group.getBriefcaseJson()).contains("'max':250", "'identical':[false,true]");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            final List<Object> seen = new ArrayList<>();           | seen.add(1);             | a run has changed this.seen
+            static final int[] COUNTS = {0};                       | COUNTS[0]++;             | a run has changed Check.COUNTS
+            static final List<AtomicLong> IDS = List.of(new AtomicLong()); | IDS.get(0).set(1); | a run has changed Check.IDS[0]
+            static class Helper { static int count; }              | Helper.count++;          | a run has changed Check$Helper.count
+            enum Phase { IDLE; int count; }                        | Phase.IDLE.count++;      | a run has changed Check$Phase.IDLE.count
+            ; | state.put("keys", new HashMap<>().keySet());                       | cannot restore a java.util.LinkedHashMap$
+            ; | state.put("sorted", new TreeSet<>(Comparator.comparing(String::length))); | keep the comparator in a static final field
+            """)
+    void stateThatAReloadWouldLoseFailsTheCommit(String members, String statement, String expected) {
+        try (TestGroup group = new TestGroup(defineGroup(members, "if (message.getBody().equals(1)) " + statement))) {
+            assertThat(group.handle(1))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failure -> assertThat(failure.message()).contains(expected));
+            assertThat(group.handle(2)).isInstanceOf(TaskResult.Committed.class);
+        }
+    }
+
+    @Test
+    void handWrittenCodecRestoresValuesAndMayOmitOnlyTransientFields() {
+        String source = """
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.util.*;
+                public class Check implements HandlerGroup<Check.State> {
+                    static class State { Set<Long> ids = new HashSet<>(); int position; transient int runCount; }
+                    final transient StringBuilder buffer = new StringBuilder();
+                    public State createBriefcase(Object params) { return new State(); }
+                    public void writeBriefcase(State state, ValueWriter writer) {
+                        writer.beginArray(2).writeInt(state.position % 2).writeValue(state.ids);
+                    }
+                    public State readBriefcase(ValueReader reader) {
+                        State state = new State();
+                        reader.beginArray();
+                        state.position = reader.readInt();
+                        state.ids = (Set<Long>) reader.readValue();
+                        return state;
+                    }
+                    public void onMessage(HandlerMessage message, HandlerContext<State> context) {
+                        State state = context.getBriefcase();
+                        state.ids.add(7L);
+                        state.position++;
+                        buffer.append(state.runCount++);
+                    }
+                }""";
+        assertThat(ReloadComparison.compareSchedules(defineSource(source), List.of(1, 2, 3)))
+                .isEqualTo("[1,{'$set':[7]}]");
+        try (TestGroup group = new TestGroup(defineSource(source.replace("transient int", "int")))) {
+            assertThat(((TaskResult.Failed) group.handle(1)).message()).contains("lose the field 'runCount'");
+        }
+    }
+
+    private static GroupDefinition defineGroup(String members, String statements) {
+        return defineSource("""
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.math.*;
+                import java.time.*; import java.util.*; import java.util.concurrent.atomic.*; import java.util.stream.*;
+                public class Check implements HandlerGroup<Map<String, Object>> {
+                    %s
+                    public Map<String, Object> createBriefcase(Object params) { return new HashMap<>(); }
+                    public void onMessage(HandlerMessage message, HandlerContext<Map<String, Object>> context) {
+                        Map<String, Object> state = context.getBriefcase();
+                        %s
+                    }
+                }""".formatted(members, statements));
+    }
+
+    private static GroupDefinition defineSource(String source) {
+        return JavaHandlerTest.defineSource(source, 60_000);
+    }
+}
