@@ -8,11 +8,27 @@
   </parent>
   <artifactId>postrider-script</artifactId>
 
+  <properties>
+    <javet.version>6.0.5</javet.version>
+    <!-- Another platform needs -Djavet.platform in MAVEN_ARGS; see docs/installation.md. -->
+    <javet.platform>linux-x86_64</javet.platform>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.postrider</groupId>
       <artifactId>postrider-core</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caoccao.javet</groupId>
+      <artifactId>javet</artifactId>
+      <version>${javet.version}</version>
     </dependency>
     <dependency>
       <groupId>org.graalvm.polyglot</groupId>
@@ -35,6 +51,29 @@
 
   <build>
     <plugins>
+      <!-- Worker processes load V8 from this directory. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/native</outputDirectory>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>com.caoccao.javet</groupId>
+                  <artifactId>javet-v8-${javet.platform}</artifactId>
+                  <version>${javet.version}</version>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
