@@ -159,11 +159,16 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 Arguments.checkName("site", options.site(), getLimits());
             }
             services.openSenders().checkCapacity();
-            call.setStep(SenderSession.open(router, name, options.site(), session -> {
-                Sender sender = new Sender(services, session, options.toCallOptions());
-                services.openSenders().addSender(sender);
-                call.complete(sender);
-            }));
+            call.setStep(SenderSession.open(
+                    router,
+                    name,
+                    options.site(),
+                    session -> {
+                        Sender sender = new Sender(services, session, options.toCallOptions());
+                        services.openSenders().addSender(sender);
+                        call.complete(sender);
+                    },
+                    call::finish));
         });
     }
 

@@ -1,11 +1,11 @@
 package io.postrider.core.directory;
 
 /** A pattern in which {@code *} matches any characters. Matching never backtracks. */
-final class Glob {
+public final class Glob {
     private final String[] literals;
 
-    Glob(String pattern) {
-        literals = pattern.split("\\*+", -1);
+    public Glob(String pattern) {
+        literals = pattern.split("\\*", -1);
     }
 
     /** Returns the text with which every match starts. */
@@ -13,7 +13,7 @@ final class Glob {
         return literals[0];
     }
 
-    boolean matchesName(String name) {
+    public boolean matchesName(String name) {
         if (literals.length == 1) {
             return name.equals(literals[0]);
         }

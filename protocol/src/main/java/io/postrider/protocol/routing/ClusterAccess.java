@@ -65,6 +65,13 @@ public interface ClusterAccess {
         /** The mailbox refused for a retryable reason, such as a full backlog. The channel keeps retrying. */
         default void onStalled(Failure reason) {}
 
+        /**
+         * The mailbox already had the messages up to {@code lastSequence}, and ignored those of a run. It precedes the acknowledgement.
+         *
+         * @param inDoubtSequence the last message that an unanswered transmission of this channel may have saved
+         */
+        default void onRepeated(long lastSequence, long inDoubtSequence) {}
+
         /** All messages up to {@code sequence} are saved. */
         void onAcknowledged(long sequence);
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers to {@link DataRequest}. */
 public sealed interface DataResponse extends Response {
     /**
-     * Every run that is not in {@code refusals} is saved in full.
+     * Every run that is not in {@code refusals} is saved in full, and had only new messages.
      *
      * @param destinationShardIds where mailboxes of the batch are about to move, so that the sender can connect early
      */
@@ -49,7 +49,7 @@ public sealed interface DataResponse extends Response {
     }
 
     /**
-     * A run that was not saved in full.
+     * A run of which the mailbox did not accept every message.
      *
      * @param lastSequence the messages up to this number are saved; 0 says nothing
      * @param hint for {@code NOT_HERE}, where the mailbox went
@@ -74,6 +74,8 @@ public sealed interface DataResponse extends Response {
         BACKLOG_FULL,
         DISK_FULL,
         /** The mailbox accepts again after a few milliseconds. */
-        THROTTLED
+        THROTTLED,
+        /** The run is saved, but the mailbox ignored its messages up to {@code lastSequence}, which it had before. */
+        REPEATED
     }
 }

@@ -15,6 +15,10 @@ public interface Peer {
 
     Role getRole();
 
+    default Principal getPrincipal() {
+        return Principal.of(getRole());
+    }
+
     /** Returns the remote node's id, or 0 for a client. */
     long getNodeId();
 }

@@ -208,6 +208,13 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         acknowledgeMessages(savedCount, buffer.measureFirst(savedCount));
     }
 
+    void onRunRepeated(AppendBatch.Run run, long lastSequence, long unknownSequence) {
+        if (!closed) {
+            listener.onRepeated(lastSequence, Math.max(inDoubtSequence, unknownSequence));
+        }
+        onRunSaved(run);
+    }
+
     void onRunSaved(AppendBatch.Run run) {
         if (isCurrentAttempt(run.attempt())) {
             confirmLocation();
@@ -242,6 +249,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         }
         switch (refusal.reason()) {
             case SEQUENCE_GAP -> onSequenceGap(refusal.lastSequence());
+            case REPEATED -> throw new IllegalArgumentException("a repeated run is saved");
             case NOT_HERE -> followRedirect(refusal.hint());
             case NOT_ARRIVED -> pendingStep = context.awaitArrival(getName(), getLocation(), this::onArrival);
             case UNKNOWN_CHANNEL -> onUnknownChannel();

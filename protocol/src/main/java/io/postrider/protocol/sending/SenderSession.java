@@ -47,20 +47,32 @@ public final class SenderSession {
 
     /** Opens a sender, retrying until the directory has allocated the generation of a named one. */
     public static Cancellable open(
-            Router router, @Nullable String name, String site, Consumer<SenderSession> callback) {
+            Router router,
+            @Nullable String name,
+            String site,
+            Consumer<SenderSession> callback,
+            Consumer<Failure> onRefused) {
         if (name == null) {
             return router.getLoop()
                     .schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(createUnnamed(router, site)));
         }
         SendContext context = router.getSendContext();
         Request request = new DirectoryRequest.AllocateGeneration();
-        return context.shards.callWithRetry(ShardIds.getDirectoryShard(name), request, _ -> true, response -> {
-            long generation = ((DirectoryResponse.Generation) response).generation();
-            SenderSession session =
-                    new SenderSession(context, new SenderIdentity(SenderIdentity.Kind.NAMED, name, generation, site));
-            session.fenceOlderInstance();
-            callback.accept(session);
-        });
+        return context.shards.callWithRetry(
+                ShardIds.getDirectoryShard(name),
+                request,
+                failure -> failure.code().isRetryable(),
+                response -> {
+                    if (response instanceof Failure failure) {
+                        onRefused.accept(failure);
+                        return;
+                    }
+                    long generation = ((DirectoryResponse.Generation) response).generation();
+                    SenderSession session = new SenderSession(
+                            context, new SenderIdentity(SenderIdentity.Kind.NAMED, name, generation, site));
+                    session.fenceOlderInstance();
+                    callback.accept(session);
+                });
     }
 
     public SenderIdentity getIdentity() {

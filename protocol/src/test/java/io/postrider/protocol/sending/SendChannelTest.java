@@ -221,7 +221,12 @@ class SendChannelTest {
 
     private SenderSession openSession(String name) {
         CompletableFuture<SenderSession> session = new CompletableFuture<>();
-        SenderSession.open(cluster.router, name, "", session::complete);
+        SenderSession.open(
+                cluster.router,
+                name,
+                "",
+                session::complete,
+                failure -> session.completeExceptionally(new AssertionError(failure)));
         return cluster.loop.awaitResult(session);
     }
 

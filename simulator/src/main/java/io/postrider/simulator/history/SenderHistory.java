@@ -26,10 +26,17 @@ public final class SenderHistory {
         this.client = client;
         this.name = name;
         openStartTime = history.scheduler.getNowNanos();
-        SenderSession.open(client.router(), name, "site-0", opened -> {
-            session = opened;
-            openEndTime = history.scheduler.getNowNanos();
-        });
+        SenderSession.open(
+                client.router(),
+                name,
+                "site-0",
+                opened -> {
+                    session = opened;
+                    openEndTime = history.scheduler.getNowNanos();
+                },
+                failure -> {
+                    throw new IllegalStateException("openSender was refused: " + failure);
+                });
     }
 
     public boolean isOpen() {
