@@ -82,7 +82,10 @@ final class HandlerScheduler {
         return lanes[LanePolicy.SHARED_LANE].getLagMessageCount() > MAX_LAG_MESSAGES;
     }
 
-    void close() {
+    /** Returns the age of the batch that has a task of {@code group}, or 0. */
+long getRunningMs(Group group) { return group.runningLaneIndex == Group.NONE ? 0 : leadership.getMonotonicMs() - lanes[group.runningLaneIndex].batchStartMs; }
+
+void close() {
         for (Lane lane : lanes) {
             lane.close();
         }

@@ -40,7 +40,9 @@ final class Lane {
     final WorkBatch batch = new WorkBatch();
     List<Group> taskGroups = new ArrayList<>();
 
-    private final Leadership leadership;
+    long batchStartMs;
+
+private final Leadership leadership;
     private final Function<Group, Lane> laneSelector;
     private final Consumer<Lane> completionListener;
     private final TaskPlanner planner;
@@ -125,8 +127,8 @@ final class Lane {
         batch.unloads.addAll(pendingUnloads);
         pendingUnloads.clear();
         running = true;
-        long startMs = leadership.getMonotonicMs();
-        getOrOpenWorker().submit(batch, () -> completeBatch(startMs));
+        batchStartMs = leadership.getMonotonicMs();
+        getOrOpenWorker().submit(batch, this::completeBatch);
     }
 
     HandlerWorker getOrOpenWorker() {
@@ -186,7 +188,7 @@ final class Lane {
         return initialSize - queue.size();
     }
 
-    private void completeBatch(long startMs) {
+    private void completeBatch() {
         if (leadership.hasEnded()) {
             return;
         }
@@ -194,7 +196,7 @@ final class Lane {
         for (TaskResult result : batch.results) {
             startedCount -= result instanceof TaskResult.Deferred ? 1 : 0;
         }
-        long elapsedMs = leadership.getMonotonicMs() - startMs;
+        long elapsedMs = leadership.getMonotonicMs() - batchStartMs;
         fastBatch = elapsedMs < FAST_BATCH_MS + startedCount;
         previousHandOffMs = handOffMs;
         handOffMs = elapsedMs - batch.runTimeMs;

@@ -46,7 +46,7 @@ final class ShardLeader implements ShardListener {
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
         arrivals = new ArrivalServer(leadership, moves);
-        reporter = new ShardReporter(leadership, moves);
+        reporter = new ShardReporter(leadership, moves, scheduler);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
         reclaimer = new Reconciler(leadership, Reconciler.Round.RECLAIM_NAMES);

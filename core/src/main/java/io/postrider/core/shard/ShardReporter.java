@@ -22,6 +22,7 @@ final class ShardReporter {
 
     private final Leadership leadership;
     private final MoveDriver moves;
+private final LagScanner lags;
     private final long backlogWarningBytes;
     private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
@@ -36,9 +37,10 @@ final class ShardReporter {
     private int unsampledCount;
     private int nextSampleCount = 1;
 
-    ShardReporter(Leadership leadership, MoveDriver moves) {
+    ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler) {
         this.leadership = leadership;
         this.moves = moves;
+lags = new LagScanner(leadership, scheduler);
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
         windowStartMs = leadership.getMonotonicMs();
@@ -94,7 +96,8 @@ final class ShardReporter {
                 addProblems(mailbox, problems);
             }
         }
-        List<OutgoingMove> outgoing = moves.listMoves();
+        problems.addAll(lags.listProblems());
+List<OutgoingMove> outgoing = moves.listMoves();
         List<ShardReport.Move> listedMoves = new ArrayList<>();
         for (OutgoingMove move : outgoing.subList(0, Math.min(MAX_LISTED, outgoing.size()))) {
             listedMoves.add(new ShardReport.Move(

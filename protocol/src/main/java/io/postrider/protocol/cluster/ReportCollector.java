@@ -71,19 +71,23 @@ public final class ReportCollector implements Cancellable {
 
     private void queryNode(NodeInfo node) {
         openCount++;
-        steps.add(router.callNode(
-                node, ShardIds.CATALOG, new ClusterRequest.GetNodeReport(isDetailed), REPORT_TIMEOUT_MS, response -> {
-                    addReports(response);
-                    finishStep();
-                }));
-    }
+requestReports(node, new ClusterRequest.GetNodeReport(isDetailed), REPORT_TIMEOUT_MS, _ -> finishStep());
+}
 
-    private boolean addReports(Response response) {
-        if (response instanceof Failure failure && failure.code() == ErrorCode.UNAUTHORIZED) {
-            refusalListener.accept(failure);
-        }
-        return response instanceof ClusterResponse.NodeReports result && reports.addAll(result.reports());
-    }
+/** Tells {@code onDone} whether the node returned any report. */
+private void requestReports(NodeInfo node, ClusterRequest request, long timeoutMs, Consumer<Boolean> onDone) {
+ long sentAtMs = router.getLoop().getWallClockMs();
+ steps.add(router.callNode(node, ShardIds.CATALOG, request, timeoutMs, response -> {
+  int previousCount = reports.size();
+  if (response instanceof ClusterResponse.NodeReports result) {
+   NodeReport.ClockOffset offset = new NodeReport.ClockOffset(result.wallClockMs() - router.getLoop().getWallClockMs(), result.wallClockMs() - sentAtMs);
+   result.reports().forEach(report -> reports.add(report.addClockOffset(offset)));
+  } else if (response instanceof Failure failure && failure.code() == ErrorCode.UNAUTHORIZED) {
+   refusalListener.accept(failure);
+  }
+  onDone.accept(reports.size() > previousCount);
+ }));
+}
 
     private void finishStep() {
         if (--openCount == 0) {
@@ -120,20 +124,14 @@ public final class ReportCollector implements Cancellable {
                     node, ShardIds.CATALOG, new ClusterRequest.Ping(), REPORT_TIMEOUT_MS, response -> {
                         if (!(response instanceof Failure)) {
                             cancelProbes();
-                            steps.add(router.callNode(
-                                    node,
-                                    ShardIds.CATALOG,
-                                    new ClusterRequest.CollectReports(nodes, isDetailed),
-                                    2L * REPORT_TIMEOUT_MS,
-                                    this::finishGroup));
+                            requestReports(node, new ClusterRequest.CollectReports(nodes, isDetailed), 2L * REPORT_TIMEOUT_MS, this::finishGroup);
                         } else if (++failureCount == candidateCount) {
-                            finishGroup(response);
+                            finishGroup(false);
                         }
                     }));
         }
 
-        private void finishGroup(Response response) {
-            if (!addReports(response)) {
+        private void finishGroup(boolean hasReports) { if (!hasReports) {
                 nodes.forEach(ReportCollector.this::queryNode);
             }
             finishStep();

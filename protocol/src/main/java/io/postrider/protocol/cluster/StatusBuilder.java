@@ -82,7 +82,9 @@ final class StatusBuilder {
                             .map(DegradedShard::reason)
                             .toList());
         }
-        List<ShardReport> reports = listShardReports();
+        addReasons(reasons, NodeProblems.describeSlowNodes(reportsByNode.values(), this::describeNode));
+addReasons(reasons, NodeProblems.describeClocks(reportsByNode.values(), this::describeNode));
+List<ShardReport> reports = listShardReports();
         addReasons(
                 reasons,
                 reports.stream()
@@ -174,8 +176,8 @@ final class StatusBuilder {
             } else if (listReplicas(leader.shardId()).stream()
                     .noneMatch(replica ->
                             replica.nodeId() == voterId && !replica.report().isRecovering())) {
-                causes.add(describeNode(voterId) + " is recovering");
-            }
+                causes.add(describeNode(voterId) + " is recovering"); } else if (listReplicas(leader.shardId()).stream().anyMatch(replica -> replica.nodeId() == voterId && replica.report().isLagging())) {
+causes.add(describeNode(voterId) + " has not caught up"); }
         }
         int liveCount = leader.voterIds().size() - causes.size();
         leader.silentIds().stream()
@@ -238,7 +240,9 @@ final class StatusBuilder {
         String summary = switch (problem.kind()) {
             case SUSPENDED_GROUP -> "has the suspended group '" + problem.group() + "'";
             case DEAD_LETTERS -> "has dead letters";
-            case STALLED_MOVE -> "has a stalled move";
+            case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
+case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
+case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";
         };
         return "mailbox '" + problem.mailbox() + "' " + summary + ": " + problem.detail();

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
@@ -17,7 +18,7 @@ public sealed interface ClusterRequest extends Request {
     /** Returns the least role that may make this request. */
     default Role getRequiredRole() {
         return switch (this) {
-            case Ping _, GetTopology _ -> Role.DEVICE;
+            case Ping _, GetTopology _, Relay _ -> Role.DEVICE;
             case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
             case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
@@ -54,9 +55,9 @@ public sealed interface ClusterRequest extends Request {
     @Tag(76)
     record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
 
-    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. */
+    /** Answered with {@code Done} once the follower is ready to lead the addressed shard, whose commits are {@code delayMs} late. */
     @Tag(77)
-    record OfferLeadership(long planVersion) implements ClusterRequest {}
+    record OfferLeadership(long planVersion, int delayMs) implements ClusterRequest {}
 
     /**
      * Announces the sender's address and cluster, and is answered with {@code Discovered}.
@@ -118,4 +119,16 @@ public sealed interface ClusterRequest extends Request {
     /** Starts to drain the nodes unless it has started, and is answered with {@code DrainProgress}. */
     @Tag(89)
     record DrainNodes(List<Long> nodeIds) implements CatalogRequest {}
+
+/** Asks a node to pass a request frame to {@code nodeId}. Only that node answers, with {@code Relayed}. */
+@Tag(110) record Relay(long nodeId, Slice frame) implements ClusterRequest {}
+
+/** From a relay to the destination. */
+@Tag(111) record RelayedRequest(long callerId, Role role, Slice frame) implements ClusterRequest {}
+
+/** From the destination to the relay. */
+@Tag(112) record RelayedResponse(long callerId, Slice frame) implements ClusterRequest {}
+
+/** From a slow leader to a follower. Answered with the {@code CommitLatency} that the shard would have without the leader. */
+@Tag(113) record EstimateCommitLatency() implements ClusterRequest {}
 }

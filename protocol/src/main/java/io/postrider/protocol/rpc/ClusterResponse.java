@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.ControllerSet;
@@ -17,7 +18,7 @@ public sealed interface ClusterResponse extends Response {
     record TopologyChanges(Topology topology) implements ClusterResponse {}
 
     @Tag(72)
-    record NodeReports(List<NodeReport> reports) implements ClusterResponse {}
+    record NodeReports(List<NodeReport> reports, long wallClockMs) implements ClusterResponse {}
 
     /**
      * What a node knows of the cluster.
@@ -47,4 +48,9 @@ public sealed interface ClusterResponse extends Response {
 
     @Tag(78)
     record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}
+
+/** A response frame of {@code nodeId}, from the relay to the caller. */
+@Tag(110) record Relayed(long nodeId, Slice frame) implements ClusterResponse {}
+
+@Tag(111) record CommitLatency(int latencyMs) implements ClusterResponse {}
 }

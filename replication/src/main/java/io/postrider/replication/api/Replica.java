@@ -23,8 +23,11 @@ public interface Replica extends ReplicatedLog {
 
     ReplicaStatus getStatus();
 
-    /** Returns whether the replica has recovered, and follows a leader or leads members that all respond. It is cheap. */
+    /** Returns whether the replica is current, and follows a leader or leads members that all respond. It is cheap. */
     boolean isConnected();
+
+/** Makes a follower check its leader now, and campaign if that does not respond within a few round trips. */
+void probeLeader();
 
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a replica at one moment.
  *
  * @param waitReason why the replica is recovering or has no leader, for operators; null otherwise
+ * @param isLagging whether it has not yet caught up with a leader, or is more than about two seconds behind
  * @param followers the other members if this replica leads, else empty
  */
 public record ReplicaStatus(
@@ -18,7 +19,7 @@ public record ReplicaStatus(
         long commitIndex,
         long appliedIndex,
         @Nullable String waitReason,
-        List<Follower> followers) {
+        boolean isLagging, List<Follower> followers) {
     /** A recovering replica has not yet confirmed that it has all that it may have acknowledged before. */
     public enum ReplicaRole {
         RECOVERING,
@@ -32,8 +33,8 @@ public record ReplicaStatus(
      * A leader's view of another member.
      *
      * @param silenceMs the time since its last response, or since this leader first addressed it
-     * @param lagEntryCount the number of committed entries that it has not applied
+     * @param delay how late it acknowledges entries, beyond {@code baseRoundTripMs}
      * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
      */
-    public record Follower(NodeInfo node, boolean isVoter, long silenceMs, long lagEntryCount, boolean isCaughtUp) {}
+    public record Follower(NodeInfo node, boolean isVoter, long silenceMs, int baseRoundTripMs, Delay delay, boolean isCaughtUp) {}
 }

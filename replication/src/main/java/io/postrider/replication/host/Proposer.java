@@ -140,7 +140,7 @@ final class Proposer {
     /** Defers new proposals, so that those in the log are answered and the target's log becomes complete. */
     boolean transferLeadership(long nodeId) {
         FollowerHealth target = findFollower(nodeId);
-        if (target == null || !target.isVoter() || !target.isCaughtUp() || isChangeInProgress()) {
+        if (target == null || !target.isVoter() || !(target.isCaughtUp() || target.hasAllCommittedEntries()) || isChangeInProgress()) {
             return false;
         }
         transferTarget = target;
@@ -153,7 +153,8 @@ final class Proposer {
     void continueTransfer() {
         if (transferTarget != null && !isTimeoutNowSent) {
             LogPosition last = log.getIndex().getLastPosition();
-            isTimeoutNowSent = Math.min(transferTarget.getMatchIndex(), applier.getAppliedIndex()) == last.index();
+            // A slow leader would apply its proposals too late. Their callers repeat them at the successor.
+isTimeoutNowSent = transferTickCount > 1 || Math.min(transferTarget.getMatchIndex(), applier.getAppliedIndex()) == last.index();
             if (isTimeoutNowSent) {
                 context.send(context.getPeer(transferTarget.getNode()), new Message.TimeoutNow(log.getTerm(), last));
             }

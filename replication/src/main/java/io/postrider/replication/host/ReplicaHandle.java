@@ -44,13 +44,15 @@ final class ReplicaHandle implements Replica {
 
     @Override
     public boolean isConnected() {
-        return replica != null && replica.isConnected();
-    }
+        return replica != null && replica.isConnected(); }
+
+@Override
+public void probeLeader() { if (replica != null) { replica.probeLeader(); } }
 
     @Override
     public ReplicaStatus getStatus() {
         return replica == null
-                ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", List.of())
+                ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", true, List.of())
                 : replica.getStatus();
     }
 

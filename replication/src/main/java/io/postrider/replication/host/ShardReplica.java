@@ -40,6 +40,7 @@ final class ShardReplica implements ConsensusListener {
     private final Applier applier;
     private final Compactor compactor;
     private final SnapshotServer snapshotServer;
+private final LagMonitor lag = new LagMonitor();
     private @Nullable Recovery recovery;
     private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
@@ -66,8 +67,8 @@ final class ShardReplica implements ConsensusListener {
         handle.attachReplica(this);
         log.setDurabilityListener(() -> {
             if (consensus != null) {
-                consensus.onEntriesDurable();
-            }
+                consensus.onEntriesDurable(); }
+updateLag();
         });
         SnapshotInfo snapshot = log.getSnapshot();
         if (snapshot != null) {
@@ -97,7 +98,7 @@ final class ShardReplica implements ConsensusListener {
     }
 
     boolean isConnected() {
-        boolean isConnected = recovery == null && getLeaderId() != 0;
+        boolean isConnected = recovery == null && getLeaderId() != 0 && !lag.isLagging();
         for (FollowerHealth follower : listFollowers()) {
             isConnected &= follower.isResponsive();
         }
@@ -114,15 +115,15 @@ final class ShardReplica implements ConsensusListener {
                 last.index(),
                 log.getCommitIndex(),
                 applier.getAppliedIndex(),
-                recovery == null ? waitReason : recovery.describeWait(),
+                recovery == null ? waitReason : recovery.describeWait(), lag.isLagging(),
                 listFollowers().stream().map(FollowerHealth::getStatus).toList());
     }
 
     void onMessage(Peer sender, Message message, List<LogRecord> entries) {
         switch (message) {
             case Message.RaftMessage raftMessage -> {
-                if (consensus != null) {
-                    consensus.onMessage(sender, raftMessage, entries);
+                if (message instanceof Message.Append append) { lag.onLeaderCommitted(append.term(), append.commitIndex()); }
+if (consensus != null) { consensus.onMessage(sender, raftMessage, entries);
                     evictEntries();
                 }
             }
@@ -155,6 +156,8 @@ final class ShardReplica implements ConsensusListener {
             download.onTick();
         }
         snapshotServer.onTick();
+lag.onTick();
+updateLag();
         evictEntries();
 
         long neededIndex = getReplicatedIndex();
@@ -165,7 +168,11 @@ final class ShardReplica implements ConsensusListener {
         spreadMembership();
     }
 
-    void onDisconnect(long nodeId) {
+    void sampleDelays() { listFollowers().forEach(FollowerHealth::sampleDelay); }
+
+void probeLeader() { if (consensus != null) { consensus.probeLeader(); } }
+
+void onDisconnect(long nodeId) {
         if (consensus != null) {
             consensus.onDisconnect(nodeId);
         }
@@ -232,6 +239,7 @@ final class ShardReplica implements ConsensusListener {
     public void onCommitted(long commitIndex) {
         Membership previous = log.getCommittedMembership();
         log.setCommitIndex(commitIndex);
+lag.onLeaderCommitted(log.getTerm(), commitIndex);
         applier.scheduleBatch();
         if (log.getCommittedMembership() != previous) {
             onMembershipCommitted();
@@ -297,7 +305,10 @@ final class ShardReplica implements ConsensusListener {
         log.evictEntries(getReplicatedIndex(), applier.getAppliedIndex());
     }
 
-    private void onApplied() {
+    private void updateLag() { lag.onProgress(Math.min(applier.getAppliedIndex(), log.getDurableIndex())); }
+
+private void onApplied() {
+updateLag();
         evictEntries();
         compactor.onApplied(applier.getStateIndex());
         onFollowerProgress();

@@ -53,7 +53,9 @@ final class CandidateRole {
         preVote.grantedNodeIds().clear();
     }
 
-    void startVote() {
+    void repeatPreVote() { if (vote == null) { startPreVote(); } }
+
+void startVote() {
         if (!canCampaign()) {
             return;
         }

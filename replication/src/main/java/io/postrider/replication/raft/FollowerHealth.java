@@ -1,5 +1,6 @@
 package io.postrider.replication.raft;
 
+import java.util.ArrayDeque;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.wire.Message;
@@ -10,17 +11,25 @@ import org.jspecify.annotations.Nullable;
 /** What a leader knows about the condition of another member. */
 public final class FollowerHealth {
     private static final int RECENT_TICK_COUNT = 3;
+private static final int MAX_TIMED_SEND_COUNT = 1024;
 
     private final ReplicaContext context;
     private final NodeInfo node;
     private final long[] recentCommitIndexes = new long[RECENT_TICK_COUNT];
-    private Message.@Nullable Health reported;
+    private final BaseRoundTrips baseRoundTrips;
+private final DelayWindow delays = new DelayWindow();
+private final ArrayDeque<Send> unacknowledgedSends = new ArrayDeque<>();
+
+private Message.@Nullable Health reported;
     private long responseNanos;
     private int silentTickCount;
     private int roundTripMs;
     private long matchIndex;
 
-    FollowerHealth(ReplicaContext context, NodeInfo node) {
+    private record Send(long lastIndex, long timeNanos) {}
+
+FollowerHealth(ReplicaContext context, NodeInfo node, BaseRoundTrips baseRoundTrips) {
+this.baseRoundTrips = baseRoundTrips;
         this.context = context;
         this.node = node;
         responseNanos = context.getLoop().getNanoTime();
@@ -43,15 +52,31 @@ public final class FollowerHealth {
 
     void setMatchIndex(long index) {
         matchIndex = index;
-    }
+while (!unacknowledgedSends.isEmpty() && unacknowledgedSends.getFirst().lastIndex() <= index) { unacknowledgedSends.removeFirst(); }
+}
+
+void onEntriesSent(long lastIndex) {
+ if (unacknowledgedSends.size() < MAX_TIMED_SEND_COUNT) { unacknowledgedSends.add(new Send(lastIndex, context.getLoop().getNanoTime())); }
+}
+
+/** Silence is a failure and not a delay, so it does not count against a member that returns. */
+public void sampleDelay() {
+ Send oldest = unacknowledgedSends.peekFirst();
+ delays.addSample(oldest == null || !isResponsive() ? 0 : TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - oldest.timeNanos()) - getBaseRoundTripMs());
+}
+
+int getBaseRoundTripMs() { return baseRoundTrips.getRoundTripMs(node.id()); }
 
     void setReported(Message.Health health) {
         reported = health;
     }
 
-    void onResponse(long roundTripSampleMs) {
+    void onResponse() {
         responseNanos = context.getLoop().getNanoTime();
-        silentTickCount = 0;
+        silentTickCount = 0; }
+
+void addRoundTripSample(long roundTripSampleMs) {
+baseRoundTrips.addSample(node.id(), roundTripSampleMs);
         roundTripMs =
                 Math.clamp(roundTripSampleMs, roundTripMs, context.getSettings().electionTimeoutMs());
     }
@@ -92,9 +117,14 @@ public final class FollowerHealth {
                 && reported.appliedIndex() >= recentCommitIndexes[0];
     }
 
-    public ReplicaStatus.Follower getStatus() {
+    /** Unlike {@link #isCaughtUp}, it does not depend on how long reports take to reach this leader. */
+public boolean hasAllCommittedEntries() {
+ return reported != null && isResponsive() && !reported.isRecovering() && matchIndex >= context.log().getCommitIndex();
+}
+
+public ReplicaStatus.Follower getStatus() {
         long silenceMs = TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - responseNanos);
-        long lagEntryCount = context.log().getCommitIndex() - (reported == null ? 0 : reported.appliedIndex());
-        return new ReplicaStatus.Follower(node, isVoter(), silenceMs, Math.max(0, lagEntryCount), isCaughtUp());
+        
+        return new ReplicaStatus.Follower(node, isVoter(), silenceMs, getBaseRoundTripMs(), delays.getDelay(), isCaughtUp());
     }
 }

@@ -14,6 +14,7 @@ final class FollowerRole {
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
+private final LeaderProbe probe;
     private Peer leader;
     private long matchIndex;
     private long acknowledgedIndex;
@@ -21,14 +22,17 @@ final class FollowerRole {
     private int silentTickCount;
     private boolean isAcknowledgementDue;
 
-    FollowerRole(ReplicaContext context, ConsensusListener listener, Peer leader) {
+    FollowerRole(ReplicaContext context, ConsensusListener listener, Peer leader, Runnable onLeaderSilent) {
         this.context = context;
         this.listener = listener;
         this.leader = leader;
         log = context.log();
+probe = new LeaderProbe(context.getLoop(), () -> context.send(this.leader, new Message.HeartbeatRequest(log.getTerm())), onLeaderSilent);
     }
 
-    long getLeaderId() {
+    LeaderProbe getProbe() { return probe; }
+
+long getLeaderId() {
         return leader.getNodeId();
     }
 
@@ -45,6 +49,7 @@ final class FollowerRole {
 
     void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
         leader = sender;
+probe.onLeaderHeard(append.roundTripMs());
         silentTickCount = 0;
         matchIndex = Math.max(matchIndex, log.getCommitIndex());
         EntryIndex index = log.getIndex();

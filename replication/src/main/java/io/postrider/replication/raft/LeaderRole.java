@@ -28,6 +28,7 @@ final class LeaderRole {
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
+private final BaseRoundTrips baseRoundTrips;
     private final long startNanos;
     private final long firstIndex;
     private final List<Replicator> replicators = new ArrayList<>();
@@ -52,7 +53,8 @@ final class LeaderRole {
 
     private record Confirmation(long sequence, Runnable callback) {}
 
-    LeaderRole(ReplicaContext context, ConsensusListener listener) {
+    LeaderRole(ReplicaContext context, ConsensusListener listener, BaseRoundTrips baseRoundTrips) {
+this.baseRoundTrips = baseRoundTrips;
         this.context = context;
         this.listener = listener;
         log = context.log();
@@ -66,7 +68,9 @@ final class LeaderRole {
         return followers;
     }
 
-    long getReplicatedIndex() {
+    BaseRoundTrips getBaseRoundTrips() { return baseRoundTrips; }
+
+long getReplicatedIndex() {
         long index = log.getCommitIndex();
         for (FollowerHealth follower : followers) {
             index = Math.min(index, follower.getMatchIndex());
@@ -99,7 +103,12 @@ final class LeaderRole {
         scheduleFlush();
     }
 
-    void onResponse(long nodeId, Message.AppendResponse response) {
+    void sendHeartbeat(long nodeId) {
+ Replicator replicator = findReplicator(nodeId);
+ if (replicator != null) { replicator.sendHeartbeat(false); }
+}
+
+void onResponse(long nodeId, Message.AppendResponse response) {
         Replicator replicator = findReplicator(nodeId);
         if (replicator != null) {
             replicator.onResponse(response, (getElapsedMicros() - response.sequence()) / 1000);

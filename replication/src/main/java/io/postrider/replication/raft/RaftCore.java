@@ -19,16 +19,18 @@ public final class RaftCore {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftCore.class);
 
     /** Lets the other follower notice the same disconnect before it is asked for its pre-vote. */
-    private static final int DISCONNECT_DELAY_MS = 10;
+    private static final int DISCONNECT_DELAY_MS = 2;
 
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
+private final BaseRoundTrips baseRoundTrips;
     private @Nullable LeaderRole leader;
     private @Nullable FollowerRole follower;
     private @Nullable CandidateRole candidate;
     private long replicatedIndex;
     private int roundTripMs;
+private int timeoutTicks;
     /** Whether this replica may refuse one pre-vote in order to succeed the last leader itself. */
     private boolean isSuccessor;
 
@@ -36,6 +38,7 @@ public final class RaftCore {
         this.context = context;
         this.listener = listener;
         log = context.log();
+baseRoundTrips = new BaseRoundTrips(context.getLoop());
         boolean isFirstVoter = log.getEffectiveMembership().voters().getFirst().id() == context.getNodeId();
         becomeCandidate(isFirstVoter ? 0 : context.getSettings().heartbeatMs());
     }
@@ -63,7 +66,8 @@ public final class RaftCore {
                     leader.onResponse(sender.getNodeId(), response);
                 }
             }
-            case Message.TimeoutNow timeout -> {
+            case Message.HeartbeatRequest _ -> { if (leader != null) { leader.sendHeartbeat(sender.getNodeId()); } }
+case Message.TimeoutNow timeout -> {
                 if (isCurrent && timeout.last().equals(log.getIndex().getLastPosition())) {
                     becomeCandidate(context.getSettings().heartbeatMs()).startVote();
                 }
@@ -83,14 +87,14 @@ public final class RaftCore {
             }
         } else if (follower != null) {
             follower.onTick(tickNumber);
-            if (follower.getSilentTickCount() > context.getTimeoutTicks(roundTripMs)) {
-                LOGGER.info("shard {}: the leader of term {} is silent", log.getShardId(), log.getTerm());
-                becomeCandidate(0);
+            if (follower.getSilentTickCount() > timeoutTicks) { onLeaderSilent();
             }
         }
     }
 
-    public void onDisconnect(long nodeId) {
+    public void probeLeader() { if (follower != null) { follower.getProbe().start(); } }
+
+public void onDisconnect(long nodeId) {
         if (follower != null && follower.getLeaderId() == nodeId) {
             becomeCandidate(DISCONNECT_DELAY_MS);
         }
@@ -136,14 +140,21 @@ public final class RaftCore {
         leaveRole();
     }
 
-    private void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
+    private void onLeaderSilent() {
+LOGGER.info("shard {}: the leader of term {} is silent", log.getShardId(), log.getTerm());
+becomeCandidate(0);
+}
+
+private void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
         if (follower == null) {
             leaveRole();
-            follower = new FollowerRole(context, listener, sender);
+            follower = new FollowerRole(context, listener, sender, this::onLeaderSilent);
             isSuccessor = isSuccessorOf(sender.getNodeId());
         }
         replicatedIndex = append.replicatedIndex();
         roundTripMs = append.roundTripMs();
+timeoutTicks = context.getTimeoutTicks(roundTripMs + append.idleDelayMs() / 2);
+baseRoundTrips.addSample(sender.getNodeId(), append.baseRoundTripMs());
         follower.onAppend(sender, append, entries);
     }
 
@@ -152,7 +163,7 @@ public final class RaftCore {
         boolean hasLiveLeader = leader != null
                 || (follower != null
                         && follower.getLeaderId() != sender.getNodeId()
-                        && follower.getSilentTickCount() < context.getTimeoutTicks(roundTripMs));
+                        && follower.getSilentTickCount() < timeoutTicks);
         boolean isGranted = !hasLiveLeader && request.term() > log.getTerm() && isUpToDate(request.last());
         if (isGranted
                 && isSuccessor
@@ -166,8 +177,11 @@ public final class RaftCore {
         boolean isPreferred = sender.getNodeId() < context.getNodeId()
                 || !request.last().equals(log.getIndex().getLastPosition());
         if (isGranted && isPreferred && candidate != null) {
-            candidate.cancelPreVote();
-        }
+            candidate.cancelPreVote(); }
+else if (candidate != null && !request.last().isAtLeast(log.getIndex().getLastPosition()) && !listener.hasApplyBacklog()) {
+// The sender may have refused this replica's last pre-vote just before it lost the leader too.
+candidate.repeatPreVote(); }
+probeLeader();
         context.send(sender, new Message.VoteResponse(log.getTerm(), request.nonce(), true, isGranted));
     }
 
@@ -208,13 +222,13 @@ public final class RaftCore {
     private void becomeLeader() {
         isSuccessor = false;
         leaveRole();
-        leader = new LeaderRole(context, listener);
+        leader = new LeaderRole(context, listener, baseRoundTrips);
         listener.onElected(log.getIndex().getLastIndex());
     }
 
     private void leaveRole() {
-        follower = null;
-        if (candidate != null) {
+        if (follower != null) { follower.getProbe().stop(); follower = null; }
+if (candidate != null) {
             candidate.close();
             candidate = null;
         }

@@ -33,7 +33,7 @@ final class Replicator {
         this.context = context;
         this.listener = listener;
         this.leader = leader;
-        health = new FollowerHealth(context, node);
+        health = new FollowerHealth(context, node, leader.getBaseRoundTrips());
         index = context.log().getIndex();
         peer = context.getPeer(node);
         sentIndex = index.getLastIndex();
@@ -80,7 +80,8 @@ final class Replicator {
         // A late duplicate does not show that the member is alive.
         if (response.sequence() > confirmedSequence) {
             confirmedSequence = response.sequence();
-            health.onResponse(confirmedSequence <= lastDeferrableSequence ? 0 : roundTripMs);
+            health.onResponse();
+if (confirmedSequence > lastDeferrableSequence) { health.addRoundTripSample(roundTripMs); }
         }
         if (response.sequence() == confirmedSequence) {
             health.setReported(response.health());
@@ -144,6 +145,7 @@ final class Replicator {
     private void sendEntries(List<LogRecord> entries) {
         sendAppend(sentIndex, entries, false);
         sentIndex += entries.size();
+health.onEntriesSent(sentIndex);
     }
 
     private void sendAppend(long previousIndex, List<LogRecord> entries, boolean isDeferrable) {
@@ -158,8 +160,7 @@ final class Replicator {
                 index.getPosition(previousIndex),
                 log.getCommitIndex(),
                 leader.getReplicatedIndex(),
-                health.getRoundTripMs() + leader.getIdleDelayMs() / 2,
-                isDeferrable);
+                health.getRoundTripMs(), isDeferrable, health.getBaseRoundTripMs(), leader.getIdleDelayMs());
         context.send(peer, append, entries);
     }
 }

@@ -273,7 +273,7 @@ public final class ShardLog {
                 RecordType.SHARD_STATE, getShardId(), last.index(), last.term(), ShardState.CODEC.encode(state));
     }
 
-    void saveState() {
+    public void saveState() {
         LogRecord record = createStateRecord();
         store.reserveSpace(record.getByteCount());
         store.getWriter().appendRecord(record);

@@ -21,6 +21,8 @@ public sealed interface Message {
      * @param replicatedIndex the last index that all members have
      * @param roundTripMs the leader's estimate, by twice which the follower extends its election timeout
      * @param isDeferrable marks an idle heartbeat, whose response may wait for the follower's own heartbeats
+     * @param baseRoundTripMs the lowest round-trip time between the two nodes
+     * @param idleDelayMs the time by which the leader lengthens its heartbeat period
      */
     @Tag(1)
     record Append(
@@ -30,7 +32,7 @@ public sealed interface Message {
             long commitIndex,
             long replicatedIndex,
             int roundTripMs,
-            boolean isDeferrable)
+            boolean isDeferrable, int baseRoundTripMs, int idleDelayMs)
             implements RaftMessage {}
 
     /**
@@ -57,7 +59,10 @@ public sealed interface Message {
     @Tag(5)
     record TimeoutNow(long term, LogPosition last) implements RaftMessage {}
 
-    /** Spreads a committed membership, which creates or deletes the receiver's replica, and asks for its state. */
+    /** Asks the leader for a heartbeat now, because a caller has had no response from it. */
+@Tag(20) record HeartbeatRequest(long term) implements RaftMessage {}
+
+/** Spreads a committed membership, which creates or deletes the receiver's replica, and asks for its state. */
     @Tag(6)
     record StateQuery(long nonce, Membership committed) implements Message {}
 

@@ -40,7 +40,7 @@ class DecoderFuzzTest {
         LogPosition position = new LogPosition(2, 5);
         List<LogRecord> entries = List.of(new LogRecord(RecordType.DATA, 7, 6, 2, Slice.of(new byte[3])));
         return Stream.of(
-                        new Envelope(7, 0, new Message.Append(2, 1, position, 4, 3, 0, false), entries),
+                        new Envelope(7, 0, new Message.Append(2, 1, position, 4, 3, 0, false, 0, 0), entries),
                         new Envelope(
                                 7,
                                 0,

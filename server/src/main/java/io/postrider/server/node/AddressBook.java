@@ -1,5 +1,6 @@
 package io.postrider.server.node;
 
+import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -49,7 +50,9 @@ final class AddressBook {
         return getEntry(node).node;
     }
 
-    void offerAddress(NodeInfo claim) {
+    @Nullable NodeInfo findNode(long nodeId) { Entry entry = entries.get(nodeId); return entry == null ? null : entry.node; }
+
+void offerAddress(NodeInfo claim) {
         Entry entry = entries.get(claim.id());
         if (entry == null || entry.node.equals(claim) || claim.id() == self.id() || !probedAddresses.add(claim)) {
             return;

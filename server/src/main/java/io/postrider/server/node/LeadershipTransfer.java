@@ -1,5 +1,6 @@
 package io.postrider.server.node;
 
+import io.postrider.replication.api.Delay;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.model.ShardReport;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** For one term of a shard's leader, returns leadership to the preferred node once that has caught up and is warm. */
+/** For one term of a shard's leader, returns leadership to the preferred node once that has kept up for long enough. */
 final class LeadershipTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
 
@@ -30,9 +31,13 @@ final class LeadershipTransfer {
     /** A node that has just started can serve this rate before its code is compiled. */
     private static final int COLD_MESSAGES_PER_SECOND = 2000;
 
-    private final NodeLoop loop;
+    /** A pause of this length restarts the wait of a node that has failed repeatedly. */
+private static final int MIN_PAUSE_MS = 100;
+
+private final NodeLoop loop;
     private final Replica replica;
     private final HostedShard shard;
+private final ReturnBackoff backoff;
     private @Nullable Stopwatch caughtUpAge;
     private @Nullable Cancellable pendingOffer;
     private final Stopwatch termAge;
@@ -41,7 +46,8 @@ final class LeadershipTransfer {
     private long warmUpMs;
     private int transferCount;
 
-    LeadershipTransfer(NodeLoop loop, Replica replica, HostedShard shard) {
+    LeadershipTransfer(NodeLoop loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
+this.backoff = backoff;
         this.loop = loop;
         this.replica = replica;
         this.shard = shard;
@@ -73,7 +79,9 @@ final class LeadershipTransfer {
                 .filter(follower -> follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS)
                 .findAny()
                 .orElse(null);
-        if (target == null || targetId != plan.getDesiredLeaderId()) {
+        Delay ownDelay = SlowLeaderCheck.getCommitDelay(loop, status);
+if (target != null && isUnfit(target, ownDelay)) { target = null; }
+if (target == null || targetId != plan.getDesiredLeaderId()) {
             targetId = plan.getDesiredLeaderId();
             stop();
         }
@@ -85,15 +93,22 @@ final class LeadershipTransfer {
             caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
             boolean isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
                     > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
-            warmUpMs = isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0;
+            warmUpMs = Math.max(backoff.getDelayMs(), isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0);
         }
         // The first offer makes the node compile the handlers during the warm-up.
         if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
-            offerLeadership(loop.getAgent().getAddresses().resolveNode(target.node()), plan.version());
+            offerLeadership(loop.getAgent().getAddresses().resolveNode(target.node()), new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs()));
         }
     }
 
-    private boolean isTargetWarm() {
+    /** The limit is half of that at which a leader resigns, so that leadership does not oscillate. */
+private boolean isUnfit(Follower target, Delay ownDelay) {
+ long toleratedMs = 2L * ownDelay.highMs();
+ return target.delay().sustainedMs() > Math.max(SlowLeaderCheck.MIN_DELAY_MS / 2, toleratedMs)
+   || (backoff.getDelayMs() > 0 && target.delay().highMs() > Math.max(MIN_PAUSE_MS, toleratedMs));
+}
+
+private boolean isTargetWarm() {
         return caughtUpAge != null && caughtUpAge.getElapsedMs() >= warmUpMs;
     }
 
@@ -102,12 +117,12 @@ final class LeadershipTransfer {
         return report == null ? 0 : report.totals().acceptedMessages();
     }
 
-    private void offerLeadership(NodeInfo target, long planVersion) {
+    private void offerLeadership(NodeInfo target, ClusterRequest.OfferLeadership offer) {
         Router router = loop.getRouter();
         pendingOffer = router.callNode(
                 target,
                 replica.getShardId(),
-                new ClusterRequest.OfferLeadership(planVersion),
+                offer,
                 OFFER_TIMEOUT_MS,
                 response -> {
                     pendingOffer =
@@ -116,6 +131,7 @@ final class LeadershipTransfer {
                             && isTargetWarm()
                             && replica.transferLeadership(target.id())) {
                         transferCount++;
+
                         LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
                     }
                 });

@@ -26,6 +26,9 @@ final class MembershipReconciler {
     private static final int LEARNER_TIMEOUT_MS = 10_000;
     private static final int SEARCH_INTERVAL_MS = 2000;
 
+/** Machines that are started together come up at different times, so a new process waits this many repair delays. */
+private static final int START_UP_DELAY_COUNT = 6;
+
     private final NodeLoop loop;
     private final NodeConfig config;
     private final Replica replica;
@@ -46,11 +49,11 @@ final class MembershipReconciler {
         LOST
     }
 
-    MembershipReconciler(NodeLoop loop, Replica replica, HostedShard shard) {
+    MembershipReconciler(NodeLoop loop, Replica replica, LeadershipTransfer transfer) {
         this.loop = loop;
         this.replica = replica;
         config = loop.getAgent().getConfig();
-        transfer = new LeadershipTransfer(loop, replica, shard);
+        this.transfer = transfer;
         lastSearchAge = new Stopwatch(loop.getRouter().getLoop());
     }
 
@@ -147,11 +150,10 @@ final class MembershipReconciler {
     }
 
     private void searchCandidate(ShardPlan plan, ReplicaStatus status) {
-        if (isSearching
-                || (lastSearchPlanVersion == plan.version() && lastSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) {
-            return;
-        }
         List<NodeInfo> voters = replica.getMembership().voters();
+// Moves to the preferred node wait until it is a voter again.
+boolean isUrgent = !plan.desired().isEmpty() && !plan.desired().getFirst().isIn(voters);
+if (isSearching || (!isUrgent && lastSearchPlanVersion == plan.version() && lastSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) { return; }
         boolean needsSubstitute = voters.size() < Membership.REPLICA_COUNT
                 || voters.stream()
                         .anyMatch(voter -> getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0);
@@ -224,7 +226,8 @@ final class MembershipReconciler {
     }
 
     private Fitness getFitness(ShardPlan plan, ReplicaStatus status, NodeInfo node) {
-        if (node.isIn(listSilentNodes(status, config.settings().repairDelayMs()))) {
+        int delayMs = config.settings().repairDelayMs();
+if (node.isIn(listSilentNodes(status, delayMs)) && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
             return Fitness.LOST;
         }
         if (plan.leavingIds().contains(node.id())) {

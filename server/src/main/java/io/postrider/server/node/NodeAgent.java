@@ -150,13 +150,13 @@ final class NodeAgent {
                 responder.accept(new ClusterResponse.TopologyChanges(topology.listChanges(get.afterVersion(), role)));
             case ClusterRequest.GetNodeReport get ->
                 collectReport(
-                        get.isDetailed(), report -> responder.accept(new ClusterResponse.NodeReports(List.of(report))));
+                        get.isDetailed(), true, report -> responder.accept(createResponse(List.of(report))));
             case ClusterRequest.CollectReports collect ->
                 ReportCollector.collectDirectly(
                         router,
                         collect.nodes(),
                         collect.isDetailed(),
-                        reports -> responder.accept(new ClusterResponse.NodeReports(reports)));
+                        reports -> responder.accept(createResponse(reports)));
             case ClusterRequest.Discover discover -> responder.accept(discovery.onDiscover(discover));
             case ClusterRequest.ProposeFounders _
             when discovery.getContact() != null ->
@@ -176,14 +176,16 @@ final class NodeAgent {
                         "controller version " + assignment.controllerVersion() + " is not yet saved");
     }
 
-    void collectReport(boolean isDetailed, Consumer<NodeReport> callback) {
+    private Response createResponse(List<NodeReport> reports) { return new ClusterResponse.NodeReports(reports, router.getLoop().getWallClockMs()); }
+
+void collectReport(boolean isDetailed, boolean probesDisk, Consumer<NodeReport> callback) {
         Consumer<List<NodeReport>> merge = parts -> callback.accept(new NodeReport(
                 config.node().id(),
                 config.process(),
                 parts.stream().flatMap(part -> part.replicas().stream()).toList(),
-                parts.stream().flatMap(part -> part.shards().stream()).toList()));
+                parts.stream().flatMap(part -> part.shards().stream()).toList(), parts.stream().anyMatch(NodeReport::isDiskStalled), parts.stream().mapToInt(NodeReport::delayMs).max().orElse(0), NodeReport.ClockOffset.ZERO));
         if (isDetailed) {
-            loops.gatherResults((loop, onResult) -> onResult.accept(loop.buildReport()), merge);
+            loops.<NodeReport>gatherResults((loop, onResult) -> loop.collectReport(probesDisk, onResult), merge);
         } else {
             merge.accept(List.of());
         }

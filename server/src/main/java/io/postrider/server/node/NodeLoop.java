@@ -46,6 +46,7 @@ final class NodeLoop implements HostListener {
     private final Consumer<IOException> onFatalError;
     private final Router router;
     private final CatalogClient catalog;
+private final Stopwatch uptime;
     private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
     private @Nullable ReplicaHost host;
     private boolean isStopping;
@@ -62,6 +63,7 @@ final class NodeLoop implements HostListener {
         this.factory = factory;
         this.onFatalError = onFatalError;
         config = agent.getConfig();
+uptime = new Stopwatch(environment.loop());
         router = loopIndex == 0 ? agent.getRouter() : agent.createRouter(environment);
         catalog = loopIndex == 0 ? agent.getCatalog() : new CatalogClient(agent, router);
     }
@@ -84,7 +86,7 @@ final class NodeLoop implements HostListener {
                 environment.bulkExecutor(),
                 loop.config.settings().replication());
         loop.host = ReplicaHost.open(hostEnvironment, loop);
-        environment.network().setReceiver(FrameType.REQUEST, new RequestDispatcher(loop));
+        environment.network().setReceiver(FrameType.REQUEST, new RequestDispatcher(loop, environment.network()));
         return loop;
     }
 
@@ -104,7 +106,9 @@ final class NodeLoop implements HostListener {
         return Objects.requireNonNull(host);
     }
 
-    boolean isStopping() {
+    long getUptimeMs() { return uptime.getElapsedMs(); }
+
+boolean isStopping() {
         return isStopping;
     }
 
@@ -142,7 +146,12 @@ final class NodeLoop implements HostListener {
         }
     }
 
-    NodeReport buildReport() {
+    void collectReport(boolean probesDisk, Consumer<NodeReport> callback) {
+ if (probesDisk) { getHost().getDelayMonitor().probeDisk(isDurable -> callback.accept(buildReport(!isDurable))); }
+ else { callback.accept(buildReport(false)); }
+}
+
+private NodeReport buildReport(boolean isDiskStalled) {
         List<NodeReport.ReplicaReport> replicas = new ArrayList<>();
         List<ShardReport> reports = new ArrayList<>();
         for (ShardSupervisor supervisor : supervisors.values()) {
@@ -152,7 +161,7 @@ final class NodeLoop implements HostListener {
                 reports.add(report);
             }
         }
-        return new NodeReport(config.node().id(), config.process(), replicas, reports);
+        return new NodeReport(config.node().id(), config.process(), replicas, reports, isDiskStalled, getHost().getDelayMonitor().getDelay().sustainedMs(), NodeReport.ClockOffset.ZERO);
     }
 
     void handOver(Runnable onDone) {

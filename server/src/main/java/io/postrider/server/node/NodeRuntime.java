@@ -52,7 +52,7 @@ public final class NodeRuntime {
                 (loop, callback) -> loop.handOver(() -> callback.accept(true)), _ -> onDone.run()));
     }
 
-    /** Returns whether the node has joined a cluster, has its own shards, and knows a leader for each of its replicas. */
+    /** Returns whether the node has joined a cluster, has its own shards, and each of its replicas keeps up with a leader. */
     public boolean isServing() {
         return getWaitReason().isEmpty();
     }
@@ -66,6 +66,6 @@ public final class NodeRuntime {
 
     /** Reports the local replicas. {@code callback} runs on loop 0. */
     public void collectReport(Consumer<NodeReport> callback) {
-        loops.executeOnFirst(() -> Objects.requireNonNull(agent).collectReport(true, callback));
+        loops.executeOnFirst(() -> Objects.requireNonNull(agent).collectReport(true, false, callback));
     }
 }

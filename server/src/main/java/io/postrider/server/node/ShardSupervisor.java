@@ -43,7 +43,9 @@ final class ShardSupervisor {
     private final ShardService service;
     private final HostedShard shard;
     private final ControllerQuorum controllers;
-    private final Stopwatch planAge;
+    private final SlowLeaderCheck slowLeaderCheck;
+private final ReturnBackoff returnBackoff;
+private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
     private @Nullable ShardPlan plan;
 
@@ -69,7 +71,9 @@ final class ShardSupervisor {
         agent = loop.getAgent();
         eventLoop = loop.getRouter().getLoop();
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
-        planAge = new Stopwatch(eventLoop);
+        slowLeaderCheck = new SlowLeaderCheck(loop, replica);
+returnBackoff = new ReturnBackoff(eventLoop);
+planAge = new Stopwatch(eventLoop);
         leaderlessAge = new Stopwatch(eventLoop);
         plan = agent.getRegistration().findPlan(replica.getShardId());
     }
@@ -100,7 +104,9 @@ final class ShardSupervisor {
 
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
-        if (isPlanReached && replica.isConnected() && ++skippedCheckCount <= MAX_SKIPPED_CHECK_COUNT) {
+observeLeader();
+if (shard.isLeader()) { slowLeaderCheck.resignIfSlow(); }
+if (isPlanReached && waitReason.isEmpty() && replica.isConnected() && ++skippedCheckCount <= MAX_SKIPPED_CHECK_COUNT) {
             leaderlessAge.restart();
         } else if (!isClosed && checkIntervalMs >= MAX_CHECK_INTERVAL_MS) {
             runCheck();
@@ -135,15 +141,20 @@ final class ShardSupervisor {
                 NodeInfo.listIds(replica.getMembership().voters()),
                 NodeInfo.listIds(MembershipReconciler.listSilentNodes(status)),
                 reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
-                status.waitReason());
-    }
+                status.waitReason(), status.isLagging()); }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
         switch (request) {
             case ClusterRequest.Ping _ when shard.isLeader() -> responder.accept(Response.DONE);
-            case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
+            case ClusterRequest.Ping _ -> {
+// Callers ping followers when the leader does not respond.
+replica.probeLeader();
+responder.accept(shard.createRedirect());
+}
+case ClusterRequest.EstimateCommitLatency _ -> slowLeaderCheck.estimateCommitLatency(responder);
+case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.OfferLeadership offer
-            when acceptsLeadership(offer.planVersion()) -> answerOffer(responder);
+            when acceptsLeadership(offer.planVersion()) -> { slowLeaderCheck.recordSubstituteDelay(offer.delayMs()); answerOffer(responder); }
             case ClusterRequest.RecoverReplica recovery
             when replica.getStatus().waitReason() != null
                     && replica.getStatus().lastLogTerm() == recovery.lastLogTerm() -> {
@@ -180,7 +191,7 @@ final class ShardSupervisor {
         if (reconciler != null) {
             reconciler.stop();
         }
-        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica, shard) : null;
+        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica, new LeadershipTransfer(loop, replica, shard, returnBackoff)) : null;
         scheduleCheck();
     }
 
@@ -201,7 +212,13 @@ final class ShardSupervisor {
                 && NodeInfo.listIds(replica.getMembership().voters()).contains(plan.getDesiredLeaderId());
     }
 
-    private void runCheck() {
+    private void observeLeader() {
+NodeInfo leader = replica.getLeader();
+if (leader != null && plan != null) { returnBackoff.observeLeader(leader.id(), plan.getDesiredLeaderId()); }
+}
+
+private void runCheck() {
+observeLeader();
         skippedCheckCount = 0;
         isPlanReached = false;
         checkPeers(replica.getStatus());
@@ -228,7 +245,8 @@ final class ShardSupervisor {
     private void checkPeers(ReplicaStatus status) {
         String reason = status.waitReason();
         boolean isIrrelevant = plan != null && !plan.isEstablished();
-        waitReason = reason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + reason;
+        String shownReason = reason == null && status.isLagging() ? "catching up with the leader" : reason;
+waitReason = shownReason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + shownReason;
         if (reason == null) {
             leaderlessAge.restart();
         }

@@ -1,0 +1,92 @@
+package io.postrider.replication.host;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.postrider.replication.api.Delay;
+import io.postrider.replication.raft.DelayWindow;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.replication.api.HostEnvironment;
+import io.postrider.replication.store.SegmentStore;
+import io.postrider.replication.store.ShardLog;
+import java.util.concurrent.TimeUnit;
+/** Measures the local part of a commit's latency: the wait for the event loop, and then for the log's pending writes. */
+public final class DelayMonitor {
+    private static final int PROBE_TIMEOUT_MS = 1000;
+
+    private final EventLoop loop;
+    private final SegmentStore store;
+    private final int tickMs;
+    private final Runnable sampleListener;
+    private final DelayWindow window = new DelayWindow();
+
+    private long lastIndexSum;
+    private long waitStartNanos;
+    private long lastWaitMs;
+    private boolean isWaiting;
+
+    DelayMonitor(HostEnvironment environment, SegmentStore store, Runnable sampleListener) {
+        this.store = store;
+        this.sampleListener = sampleListener;
+        loop = environment.loop();
+        tickMs = environment.settings().heartbeatMs();
+    }
+
+    public Delay getDelay() {
+        return window.getDelay();
+    }
+
+    /** Writes to the log, which may be idle, and reports whether that took less than a second. */
+    public void probeDisk(Consumer<Boolean> callback) {
+        if (getWaitMs() >= PROBE_TIMEOUT_MS) {
+            callback.accept(false);
+            return;
+        }
+        if (!store.isDiskFull()) {
+            store.listLogs().stream().findFirst().ifPresent(ShardLog::saveState);
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        Consumer<Boolean> finish = isDurable -> {
+            if (result.complete(isDurable)) {
+                callback.accept(isDurable);
+            }
+        };
+        loop.schedule(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> finish.accept(false));
+        store.runWhenDurable(() -> finish.accept(true));
+    }
+
+    void onTick() {
+        long indexSum = 0;
+        for (ShardLog log : store.listLogs()) {
+            indexSum += log.getIndex().getLastIndex();
+        }
+        for (int count = 0; count < DelayWindow.SAMPLES_PER_TICK; count++) {
+            if (indexSum == lastIndexSum) {
+                takeSample(loop.getNanoTime());
+            } else {
+                // Ticks fall into step with periodic stalls, such as those of a CPU quota. An idle loop saves these wake-ups.
+                long offsetNanos = loop.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(tickMs));
+                long dueNanos = loop.getNanoTime() + offsetNanos;
+                loop.schedule(offsetNanos, TimeUnit.NANOSECONDS, () -> takeSample(dueNanos));
+            }
+        }
+        lastIndexSum = indexSum;
+    }
+
+    private void takeSample(long dueNanos) {
+        window.addSample(Math.max(lastWaitMs, getWaitMs()));
+        lastWaitMs = 0;
+        sampleListener.run();
+        if (!isWaiting) {
+            isWaiting = true;
+            waitStartNanos = dueNanos;
+            store.runWhenDurable(() -> {
+                lastWaitMs = getWaitMs();
+                isWaiting = false;
+            });
+        }
+    }
+
+    private long getWaitMs() {
+        return isWaiting ? TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - waitStartNanos) : 0;
+    }
+}

@@ -1,0 +1,74 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import java.util.function.Consumer;
+import io.postrider.protocol.runtime.FrameType;
+import java.util.HashMap;
+import java.util.Map;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.cluster.Topology;
+/**
+ * Passes requests to a node that their caller cannot reach, and the responses back. It keeps no state per call: the
+ * caller retransmits, and the destination checks the caller's role.
+ */
+final class RequestRelay {
+    private final NodeLoop loop;
+    private final Network network;
+    private final Map<Peer, Long> idsByCaller = new HashMap<>();
+    private final Map<Long, Peer> callersById = new HashMap<>();
+
+    /** The caller behind {@code relay}, as the destination sees it. */
+    record RelayedResponder(Peer relay, long callerId, long callId) implements Consumer<Response> {
+        @Override
+        public void accept(Response response) {
+            Slice frame = ResponseFrame.CODEC.encode(new ResponseFrame(callId, response));
+            sendRequest(relay, new ClusterRequest.RelayedResponse(callerId, frame));
+        }
+    }
+
+    RequestRelay(NodeLoop loop, Network network) {
+        this.loop = loop;
+        this.network = network;
+        network.addDisconnectListener(peer -> callersById.remove(idsByCaller.remove(peer)));
+    }
+
+    void forwardRequest(Peer caller, int shardId, ClusterRequest.Relay request) {
+        NodeInfo destination = findNode(request.nodeId());
+        if (destination == null) {
+            loop.getRouter().getTargets().runWithRecentTopology(() -> {});
+            return;
+        }
+        // A random id keeps a late response to an earlier process from reaching another caller.
+        long callerId = idsByCaller.computeIfAbsent(caller, _ -> loop.getRouter().getLoop().getRandom().nextLong());
+        callersById.put(callerId, caller);
+        sendRequest(network.getPeer(destination, shardId), new ClusterRequest.RelayedRequest(callerId, caller.getRole(), request.frame()));
+    }
+
+    void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {
+        Peer caller = callersById.get(response.callerId());
+        if (caller != null) {
+            Response relayed = new ClusterResponse.Relayed(sender.getNodeId(), response.frame());
+            caller.send(FrameType.RESPONSE, ResponseFrame.CODEC.encode(new ResponseFrame(0, relayed)));
+        }
+    }
+
+    private @Nullable NodeInfo findNode(long nodeId) {
+        NodeInfo peer = loop.getAgent().getAddresses().findNode(nodeId);
+        Topology.NodeEntry entry = loop.getAgent().getTopology().getSnapshot().getNode(nodeId);
+        return peer != null || entry == null ? peer : entry.info();
+    }
+
+    private static void sendRequest(Peer peer, Request request) {
+        peer.send(FrameType.REQUEST, RequestFrame.CODEC.encode(new RequestFrame(0, ShardIds.CATALOG, request)));
+    }
+}

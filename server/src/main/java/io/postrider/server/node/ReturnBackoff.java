@@ -1,0 +1,40 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.runtime.EventLoop;
+/** Counts how often a shard's preferred node has recently lost the leadership. Every replica counts, since any may succeed it. */
+final class ReturnBackoff {
+    private static final int INITIAL_DELAY_MS = 4000;
+    private static final int MAX_FAILURE_COUNT = 6;
+
+    /** Each such period as the leader cancels one failure. */
+    private static final int STABLE_PERIOD_MS = 60_000;
+
+    private final Stopwatch leadershipAge;
+
+    private long preferredId;
+    private long failureCount;
+    private boolean isPreferredLeading;
+
+    ReturnBackoff(EventLoop loop) {
+        leadershipAge = new Stopwatch(loop);
+    }
+
+    void observeLeader(long leaderId, long currentPreferredId) {
+        if (preferredId != currentPreferredId) {
+            preferredId = currentPreferredId;
+            failureCount = 0;
+            isPreferredLeading = false;
+        }
+        if (leaderId == preferredId && !isPreferredLeading) {
+            leadershipAge.restart();
+        } else if (leaderId != preferredId && isPreferredLeading) {
+            failureCount = Math.clamp(failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS, 1, MAX_FAILURE_COUNT);
+        }
+        isPreferredLeading = leaderId == preferredId;
+    }
+
+    /** Returns how long the preferred node must follow without a fault before it leads again. */
+    long getDelayMs() {
+        return failureCount < 2 ? 0 : (long) INITIAL_DELAY_MS << (failureCount - 2);
+    }
+}

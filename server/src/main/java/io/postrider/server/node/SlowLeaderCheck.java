@@ -1,0 +1,121 @@
+package io.postrider.server.node;
+
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import java.util.Collections;
+import java.util.function.Consumer;
+import io.postrider.replication.api.Delay;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.replication.api.ReplicaStatus.Follower;
+
+/**
+ * Makes a replica resign if its commits are delayed, for any cause, and the other voters would be much faster together.
+ * See journal/slow-leaders.md.
+ */
+final class SlowLeaderCheck {
+    static final int MIN_DELAY_MS = 40;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderCheck.class);
+    private static final int MIN_GAIN_FACTOR = 4;
+    private static final int QUERY_TIMEOUT_MS = 5000;
+    private static final int PING_TIMEOUT_MS = 1000;
+    private static final int SUBSTITUTE_DELAY_EXPIRY_MS = 300_000;
+
+    private final NodeLoop loop;
+    private final Replica replica;
+    private final Stopwatch substituteDelayAge;
+
+    private int substituteDelayMs;
+    private int openQueryCount;
+
+    SlowLeaderCheck(NodeLoop loop, Replica replica) {
+        this.loop = loop;
+        this.replica = replica;
+        substituteDelayAge = new Stopwatch(loop.getRouter().getLoop());
+    }
+
+    /** Returns the delay of the leader itself or of its fastest voter, whichever is longer. */
+    static Delay getCommitDelay(NodeLoop loop, ReplicaStatus status) {
+        Delay local = loop.getHost().getDelayMonitor().getDelay();
+        Delay fastest = null;
+        for (Follower follower : status.followers()) {
+            if (follower.isVoter() && follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS
+                    && (fastest == null || follower.delay().sustainedMs() < fastest.sustainedMs())) {
+                fastest = follower.delay();
+            }
+        }
+        return fastest == null ? local : new Delay(Math.max(local.sustainedMs(), fastest.sustainedMs()), Math.max(local.highMs(), fastest.highMs()));
+    }
+
+    /** A delay that another leader has had too comes from the shard's load, and is no reason to resign again. */
+    void recordSubstituteDelay(int delayMs) {
+        substituteDelayMs = delayMs;
+        substituteDelayAge.restart();
+    }
+
+    /** Requires leadership. */
+    void resignIfSlow() {
+        ReplicaStatus status = replica.getStatus();
+        long loadDelayMs = substituteDelayAge.getElapsedMs() < SUBSTITUTE_DELAY_EXPIRY_MS ? substituteDelayMs : 0;
+        if (openQueryCount > 0 || getCommitDelay(loop, status).sustainedMs() < Math.max(MIN_DELAY_MS, 2 * loadDelayMs)) {
+            return;
+        }
+        List<Follower> voters = status.followers().stream().filter(Follower::isVoter).toList();
+        Map<Follower, Integer> latenciesMs = new LinkedHashMap<>();
+        openQueryCount = voters.size();
+        for (Follower voter : voters) {
+            callNode(voter.node(), new ClusterRequest.EstimateCommitLatency(), QUERY_TIMEOUT_MS, response -> {
+                if (response instanceof ClusterResponse.CommitLatency latency) {
+                    latenciesMs.put(voter, latency.latencyMs());
+                }
+                if (--openQueryCount == 0 && latenciesMs.size() == voters.size()) {
+                    compareLatencies(latenciesMs);
+                }
+            });
+        }
+    }
+
+    /** Answers, on a follower, with its own delay plus the round trip to another follower. */
+    void estimateCommitLatency(Consumer<Response> responder) {
+        NodeInfo leader = replica.getLeader();
+        long ownId = loop.getAgent().getConfig().node().id();
+        NodeInfo other = replica.getMembership().voters().stream()
+                .filter(voter -> leader != null && voter.id() != leader.id() && voter.id() != ownId)
+                .findFirst()
+                .orElse(null);
+        if (other == null || !replica.isConnected() || replica.isDiskFull() || loop.isStopping()) {
+            responder.accept(new Failure(ErrorCode.UNAVAILABLE, "this replica of shard " + replica.getShardId() + " cannot lead"));
+            return;
+        }
+        Stopwatch roundTrip = new Stopwatch(loop.getRouter().getLoop());
+        callNode(other, new ClusterRequest.Ping(), PING_TIMEOUT_MS, response -> {
+            long latencyMs = roundTrip.getElapsedMs() + loop.getHost().getDelayMonitor().getDelay().highMs();
+            responder.accept(response instanceof Failure ? response : new ClusterResponse.CommitLatency(Math.clamp(latencyMs, 0, Integer.MAX_VALUE)));
+        });
+    }
+
+    private void compareLatencies(Map<Follower, Integer> latenciesMs) {
+        int baseRoundTripMs = latenciesMs.keySet().stream().mapToInt(Follower::baseRoundTripMs).min().orElseThrow();
+        long otherDelayMs = (long) Collections.max(latenciesMs.values()) - baseRoundTripMs;
+        int delayMs = getCommitDelay(loop, replica.getStatus()).sustainedMs();
+        NodeInfo successor = Collections.min(latenciesMs.entrySet(), Map.Entry.comparingByValue()).getKey().node();
+        if (delayMs >= Math.max(MIN_DELAY_MS, MIN_GAIN_FACTOR * otherDelayMs) && replica.transferLeadership(successor.id())) {
+            LOGGER.warn("Shard {}: commits are delayed by {} ms; transferring leadership to {}", replica.getShardId(), delayMs, successor.getName());
+        }
+    }
+
+    private void callNode(NodeInfo node, Request request, int timeoutMs, Consumer<Response> callback) {
+        loop.getRouter().callNode(loop.getAgent().getAddresses().resolveNode(node), replica.getShardId(), request, timeoutMs, callback);
+    }
+}
