@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader in
- * any poll: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica and
+ * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader
+ * throughout the first: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica and
  * reconcile the mailboxes with the directory.
  */
 final class ShardRecovery {
@@ -32,7 +32,8 @@ final class ShardRecovery {
     private final CancellableSlot slot = new CancellableSlot();
     private final Set<Integer> leaderlessIds = new TreeSet<>();
     private final Set<Integer> attemptedIds = new TreeSet<>();
-    private long stageStartedAtNs;
+    private long startedAtNs;
+private long stageStartedAtNs;
 
     ShardRecovery(ClusterAdmin admin, Router router, RecoveryMode mode, Consumer<List<Integer>> callback) {
         this.admin = admin;
@@ -47,8 +48,7 @@ final class ShardRecovery {
 
     Cancellable start() {
         slot.setStep(admin.collectReports(true, reports -> {
-            leaderlessIds.addAll(reports.listShardIds());
-            stageStartedAtNs = router.getLoop().getNanoTime();
+            startedAtNs = router.getLoop().getNanoTime();
             onReports(reports);
         }));
         return slot;
@@ -56,7 +56,10 @@ final class ShardRecovery {
 
     private void onReports(StatusBuilder reports) {
         long nowNs = router.getLoop().getNanoTime();
-        boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
+        // A leader that has just lost its quorum steps down only after some seconds.
+if (nowNs - startedAtNs < TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS) && leaderlessIds.addAll(reports.listShardIds().stream().filter(shardId -> reports.findLeader(shardId) == null).toList())) {
+stageStartedAtNs = nowNs; }
+boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
         // A leader without a quorum steps down well within a stage.
         leaderlessIds.removeIf(
                 shardId -> isStageOver ? reports.findLeader(shardId) != null : hasLeaderWithMajority(reports, shardId));
