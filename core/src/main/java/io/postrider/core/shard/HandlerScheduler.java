@@ -83,9 +83,13 @@ final class HandlerScheduler {
     }
 
     /** Returns the age of the batch that has a task of {@code group}, or 0. */
-long getRunningMs(Group group) { return group.runningLaneIndex == Group.NONE ? 0 : leadership.getMonotonicMs() - lanes[group.runningLaneIndex].batchStartMs; }
+    long getRunningMs(Group group) {
+        return group.runningLaneIndex == Group.NONE
+                ? 0
+                : leadership.getMonotonicMs() - lanes[group.runningLaneIndex].batchStartMs;
+    }
 
-void close() {
+    void close() {
         for (Lane lane : lanes) {
             lane.close();
         }

@@ -1,11 +1,11 @@
 package io.postrider.core.shard;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.postrider.core.mailbox.Group;
-import java.util.List;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.ShardReport.Problem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Finds the groups whose handlers are stuck or far behind. It scans for a report, so messages pay nothing for it. */
 final class LagScanner {
@@ -35,7 +35,9 @@ final class LagScanner {
         if (nowMs - scannedAtMs >= leadership.state.getMailboxes().size() / MAILBOXES_PER_INTERVAL_MS) {
             scannedAtMs = nowMs;
             problems = scanGroups().stream()
-                    .sorted(Comparator.comparing(Lag::isStuck).thenComparingLong(Lag::durationMs).reversed())
+                    .sorted(Comparator.comparing(Lag::isStuck)
+                            .thenComparingLong(Lag::durationMs)
+                            .reversed())
                     .limit(MAX_LISTED)
                     .map(LagScanner::describeLag)
                     .toList();
@@ -52,7 +54,8 @@ final class LagScanner {
                 if (runningMs > MAX_LAG_MS) {
                     lags.add(new Lag(group, true, runningMs));
                 } else if (group.error == null && group.executedOffset < mailbox.inbox.getNextOffset()) {
-                    long ageMs = wallClockMs - mailbox.inbox.readEvent(group.executedOffset).acceptedAtMs();
+                    long ageMs = wallClockMs
+                            - mailbox.inbox.readEvent(group.executedOffset).acceptedAtMs();
                     if (ageMs > MAX_LAG_MS) {
                         lags.add(new Lag(group, false, ageMs));
                     }
@@ -66,7 +69,15 @@ final class LagScanner {
         Group group = lag.group();
         long eventCount = group.mailbox.inbox.getNextOffset() - group.executedOffset;
         return lag.isStuck()
-                ? new Problem(Problem.Kind.STUCK_HANDLER, group.mailbox.name, group.getName(), "its handler, or another on the same worker, has not returned for " + lag.durationMs() + " ms")
-                : new Problem(Problem.Kind.LAGGING_GROUP, group.mailbox.name, group.getName(), eventCount + " events are unhandled; the oldest was accepted " + lag.durationMs() + " ms ago");
+                ? new Problem(
+                        Problem.Kind.STUCK_HANDLER,
+                        group.mailbox.name,
+                        group.getName(),
+                        "its handler, or another on the same worker, has not returned for " + lag.durationMs() + " ms")
+                : new Problem(
+                        Problem.Kind.LAGGING_GROUP,
+                        group.mailbox.name,
+                        group.getName(),
+                        eventCount + " events are unhandled; the oldest was accepted " + lag.durationMs() + " ms ago");
     }
 }

@@ -42,7 +42,7 @@ final class Lane {
 
     long batchStartMs;
 
-private final Leadership leadership;
+    private final Leadership leadership;
     private final Function<Group, Lane> laneSelector;
     private final Consumer<Lane> completionListener;
     private final TaskPlanner planner;

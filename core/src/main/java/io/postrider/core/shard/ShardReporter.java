@@ -22,7 +22,7 @@ final class ShardReporter {
 
     private final Leadership leadership;
     private final MoveDriver moves;
-private final LagScanner lags;
+    private final LagScanner lags;
     private final long backlogWarningBytes;
     private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
@@ -40,7 +40,7 @@ private final LagScanner lags;
     ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler) {
         this.leadership = leadership;
         this.moves = moves;
-lags = new LagScanner(leadership, scheduler);
+        lags = new LagScanner(leadership, scheduler);
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
         windowStartMs = leadership.getMonotonicMs();
@@ -97,7 +97,7 @@ lags = new LagScanner(leadership, scheduler);
             }
         }
         problems.addAll(lags.listProblems());
-List<OutgoingMove> outgoing = moves.listMoves();
+        List<OutgoingMove> outgoing = moves.listMoves();
         List<ShardReport.Move> listedMoves = new ArrayList<>();
         for (OutgoingMove move : outgoing.subList(0, Math.min(MAX_LISTED, outgoing.size()))) {
             listedMoves.add(new ShardReport.Move(

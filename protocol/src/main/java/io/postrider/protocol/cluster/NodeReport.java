@@ -11,15 +11,29 @@ import org.jspecify.annotations.Nullable;
  * @param isDiskStalled whether a write for this report took more than a second
  * @param delayMs the sustained wait for an event loop and its log
  */
-public record NodeReport(long nodeId, ProcessInfo process, List<ReplicaReport> replicas, List<ShardReport> shards, boolean isDiskStalled, int delayMs, ClockOffset clockOffset) {
-/** The bounds of how far the node's wall clock is ahead of that of the process which holds the report. */
-public record ClockOffset(long minMs, long maxMs) {
- public static final ClockOffset ZERO = new ClockOffset(0, 0);
-}
+public record NodeReport(
+        long nodeId,
+        ProcessInfo process,
+        List<ReplicaReport> replicas,
+        List<ShardReport> shards,
+        boolean isDiskStalled,
+        int delayMs,
+        ClockOffset clockOffset) {
+    /** The bounds of how far the node's wall clock is ahead of that of the process which holds the report. */
+    public record ClockOffset(long minMs, long maxMs) {
+        public static final ClockOffset ZERO = new ClockOffset(0, 0);
+    }
 
-NodeReport addClockOffset(ClockOffset added) {
- return new NodeReport(nodeId, process, replicas, shards, isDiskStalled, delayMs, new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs));
-}
+    NodeReport addClockOffset(ClockOffset added) {
+        return new NodeReport(
+                nodeId,
+                process,
+                replicas,
+                shards,
+                isDiskStalled,
+                delayMs,
+                new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs));
+    }
 
     /**
      * One replica.
@@ -38,5 +52,6 @@ NodeReport addClockOffset(ClockOffset added) {
             List<Long> voterIds,
             List<Long> silentIds,
             List<Long> awaitedIds,
-            @Nullable String waitReason, boolean isLagging) {}
+            @Nullable String waitReason,
+            boolean isLagging) {}
 }

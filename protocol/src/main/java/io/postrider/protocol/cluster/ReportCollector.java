@@ -5,7 +5,6 @@ import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,23 +70,24 @@ public final class ReportCollector implements Cancellable {
 
     private void queryNode(NodeInfo node) {
         openCount++;
-requestReports(node, new ClusterRequest.GetNodeReport(isDetailed), REPORT_TIMEOUT_MS, _ -> finishStep());
-}
+        requestReports(node, new ClusterRequest.GetNodeReport(isDetailed), REPORT_TIMEOUT_MS, _ -> finishStep());
+    }
 
-/** Tells {@code onDone} whether the node returned any report. */
-private void requestReports(NodeInfo node, ClusterRequest request, long timeoutMs, Consumer<Boolean> onDone) {
- long sentAtMs = router.getLoop().getWallClockMs();
- steps.add(router.callNode(node, ShardIds.CATALOG, request, timeoutMs, response -> {
-  int previousCount = reports.size();
-  if (response instanceof ClusterResponse.NodeReports result) {
-   NodeReport.ClockOffset offset = new NodeReport.ClockOffset(result.wallClockMs() - router.getLoop().getWallClockMs(), result.wallClockMs() - sentAtMs);
-   result.reports().forEach(report -> reports.add(report.addClockOffset(offset)));
-  } else if (response instanceof Failure failure && failure.code() == ErrorCode.UNAUTHORIZED) {
-   refusalListener.accept(failure);
-  }
-  onDone.accept(reports.size() > previousCount);
- }));
-}
+    /** Tells {@code onDone} whether the node returned any report. */
+    private void requestReports(NodeInfo node, ClusterRequest request, long timeoutMs, Consumer<Boolean> onDone) {
+        long sentAtMs = router.getLoop().getWallClockMs();
+        steps.add(router.callNode(node, ShardIds.CATALOG, request, timeoutMs, response -> {
+            int previousCount = reports.size();
+            if (response instanceof ClusterResponse.NodeReports result) {
+                NodeReport.ClockOffset offset = new NodeReport.ClockOffset(
+                        result.wallClockMs() - router.getLoop().getWallClockMs(), result.wallClockMs() - sentAtMs);
+                result.reports().forEach(report -> reports.add(report.addClockOffset(offset)));
+            } else if (response instanceof Failure failure && failure.code() == ErrorCode.UNAUTHORIZED) {
+                refusalListener.accept(failure);
+            }
+            onDone.accept(reports.size() > previousCount);
+        }));
+    }
 
     private void finishStep() {
         if (--openCount == 0) {
@@ -124,14 +124,19 @@ private void requestReports(NodeInfo node, ClusterRequest request, long timeoutM
                     node, ShardIds.CATALOG, new ClusterRequest.Ping(), REPORT_TIMEOUT_MS, response -> {
                         if (!(response instanceof Failure)) {
                             cancelProbes();
-                            requestReports(node, new ClusterRequest.CollectReports(nodes, isDetailed), 2L * REPORT_TIMEOUT_MS, this::finishGroup);
+                            requestReports(
+                                    node,
+                                    new ClusterRequest.CollectReports(nodes, isDetailed),
+                                    2L * REPORT_TIMEOUT_MS,
+                                    this::finishGroup);
                         } else if (++failureCount == candidateCount) {
                             finishGroup(false);
                         }
                     }));
         }
 
-        private void finishGroup(boolean hasReports) { if (!hasReports) {
+        private void finishGroup(boolean hasReports) {
+            if (!hasReports) {
                 nodes.forEach(ReportCollector.this::queryNode);
             }
             finishStep();

@@ -33,7 +33,7 @@ final class ShardRecovery {
     private final Set<Integer> leaderlessIds = new TreeSet<>();
     private final Set<Integer> attemptedIds = new TreeSet<>();
     private long startedAtNs;
-private long stageStartedAtNs;
+    private long stageStartedAtNs;
 
     ShardRecovery(ClusterAdmin admin, Router router, RecoveryMode mode, Consumer<List<Integer>> callback) {
         this.admin = admin;
@@ -57,9 +57,13 @@ private long stageStartedAtNs;
     private void onReports(StatusBuilder reports) {
         long nowNs = router.getLoop().getNanoTime();
         // A leader that has just lost its quorum steps down only after some seconds.
-if (nowNs - startedAtNs < TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS) && leaderlessIds.addAll(reports.listShardIds().stream().filter(shardId -> reports.findLeader(shardId) == null).toList())) {
-stageStartedAtNs = nowNs; }
-boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
+        if (nowNs - startedAtNs < TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS)
+                && leaderlessIds.addAll(reports.listShardIds().stream()
+                        .filter(shardId -> reports.findLeader(shardId) == null)
+                        .toList())) {
+            stageStartedAtNs = nowNs;
+        }
+        boolean isStageOver = nowNs - stageStartedAtNs > TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS);
         // A leader without a quorum steps down well within a stage.
         leaderlessIds.removeIf(
                 shardId -> isStageOver ? reports.findLeader(shardId) != null : hasLeaderWithMajority(reports, shardId));

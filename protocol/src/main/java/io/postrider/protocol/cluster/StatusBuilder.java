@@ -83,8 +83,8 @@ final class StatusBuilder {
                             .toList());
         }
         addReasons(reasons, NodeProblems.describeSlowNodes(reportsByNode.values(), this::describeNode));
-addReasons(reasons, NodeProblems.describeClocks(reportsByNode.values(), this::describeNode));
-List<ShardReport> reports = listShardReports();
+        addReasons(reasons, NodeProblems.describeClocks(reportsByNode.values(), this::describeNode));
+        List<ShardReport> reports = listShardReports();
         addReasons(
                 reasons,
                 reports.stream()
@@ -176,8 +176,12 @@ List<ShardReport> reports = listShardReports();
             } else if (listReplicas(leader.shardId()).stream()
                     .noneMatch(replica ->
                             replica.nodeId() == voterId && !replica.report().isRecovering())) {
-                causes.add(describeNode(voterId) + " is recovering"); } else if (listReplicas(leader.shardId()).stream().anyMatch(replica -> replica.nodeId() == voterId && replica.report().isLagging())) {
-causes.add(describeNode(voterId) + " has not caught up"); }
+                causes.add(describeNode(voterId) + " is recovering");
+            } else if (listReplicas(leader.shardId()).stream()
+                    .anyMatch(replica ->
+                            replica.nodeId() == voterId && replica.report().isLagging())) {
+                causes.add(describeNode(voterId) + " has not caught up");
+            }
         }
         int liveCount = leader.voterIds().size() - causes.size();
         leader.silentIds().stream()
@@ -241,8 +245,8 @@ causes.add(describeNode(voterId) + " has not caught up"); }
             case SUSPENDED_GROUP -> "has the suspended group '" + problem.group() + "'";
             case DEAD_LETTERS -> "has dead letters";
             case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
-case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
-case STALLED_MOVE -> "has a stalled move";
+            case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
+            case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";
         };
         return "mailbox '" + problem.mailbox() + "' " + summary + ": " + problem.detail();

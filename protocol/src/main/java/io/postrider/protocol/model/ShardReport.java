@@ -50,7 +50,10 @@ public record ShardReport(
             SUSPENDED_GROUP,
             DEAD_LETTERS,
             STALLED_MOVE,
-            BACKLOG_NEAR_LIMIT, LAGGING_GROUP, STUCK_HANDLER }
+            BACKLOG_NEAR_LIMIT,
+            LAGGING_GROUP,
+            STUCK_HANDLER
+        }
     }
 
     public record Move(String mailbox, int destinationShardId, String phase, long ageMs) {}

@@ -1,6 +1,5 @@
 package io.postrider.protocol.rpc;
 
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
@@ -8,6 +7,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
@@ -120,15 +120,19 @@ public sealed interface ClusterRequest extends Request {
     @Tag(89)
     record DrainNodes(List<Long> nodeIds) implements CatalogRequest {}
 
-/** Asks a node to pass a request frame to {@code nodeId}. Only that node answers, with {@code Relayed}. */
-@Tag(110) record Relay(long nodeId, Slice frame) implements ClusterRequest {}
+    /** Asks a node to pass a request frame to {@code nodeId}. Only that node answers, with {@code Relayed}. */
+    @Tag(110)
+    record Relay(long nodeId, Slice frame) implements ClusterRequest {}
 
-/** From a relay to the destination. */
-@Tag(111) record RelayedRequest(long callerId, Role role, Slice frame) implements ClusterRequest {}
+    /** From a relay to the destination. */
+    @Tag(111)
+    record RelayedRequest(long callerId, Role role, Slice frame) implements ClusterRequest {}
 
-/** From the destination to the relay. */
-@Tag(112) record RelayedResponse(long callerId, Slice frame) implements ClusterRequest {}
+    /** From the destination to the relay. */
+    @Tag(112)
+    record RelayedResponse(long callerId, Slice frame) implements ClusterRequest {}
 
-/** From a slow leader to a follower. Answered with the {@code CommitLatency} that the shard would have without the leader. */
-@Tag(113) record EstimateCommitLatency() implements ClusterRequest {}
+    /** From a slow leader to a follower. Answered with the {@code CommitLatency} that the shard would have without the leader. */
+    @Tag(113)
+    record EstimateCommitLatency() implements ClusterRequest {}
 }

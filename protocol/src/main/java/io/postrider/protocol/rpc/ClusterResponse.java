@@ -1,6 +1,5 @@
 package io.postrider.protocol.rpc;
 
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.ControllerSet;
@@ -8,6 +7,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +49,10 @@ public sealed interface ClusterResponse extends Response {
     @Tag(78)
     record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}
 
-/** A response frame of {@code nodeId}, from the relay to the caller. */
-@Tag(110) record Relayed(long nodeId, Slice frame) implements ClusterResponse {}
+    /** A response frame of {@code nodeId}, from the relay to the caller. */
+    @Tag(110)
+    record Relayed(long nodeId, Slice frame) implements ClusterResponse {}
 
-@Tag(111) record CommitLatency(int latencyMs) implements ClusterResponse {}
+    @Tag(111)
+    record CommitLatency(int latencyMs) implements ClusterResponse {}
 }

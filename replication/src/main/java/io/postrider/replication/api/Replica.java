@@ -26,8 +26,8 @@ public interface Replica extends ReplicatedLog {
     /** Returns whether the replica is current, and follows a leader or leads members that all respond. It is cheap. */
     boolean isConnected();
 
-/** Makes a follower check its leader now, and campaign if that does not respond within a few round trips. */
-void probeLeader();
+    /** Makes a follower check its leader now, and campaign if that does not respond within a few round trips. */
+    void probeLeader();
 
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);

@@ -19,7 +19,8 @@ public record ReplicaStatus(
         long commitIndex,
         long appliedIndex,
         @Nullable String waitReason,
-        boolean isLagging, List<Follower> followers) {
+        boolean isLagging,
+        List<Follower> followers) {
     /** A recovering replica has not yet confirmed that it has all that it may have acknowledged before. */
     public enum ReplicaRole {
         RECOVERING,
@@ -36,5 +37,6 @@ public record ReplicaStatus(
      * @param delay how late it acknowledges entries, beyond {@code baseRoundTripMs}
      * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
      */
-    public record Follower(NodeInfo node, boolean isVoter, long silenceMs, int baseRoundTripMs, Delay delay, boolean isCaughtUp) {}
+    public record Follower(
+            NodeInfo node, boolean isVoter, long silenceMs, int baseRoundTripMs, Delay delay, boolean isCaughtUp) {}
 }

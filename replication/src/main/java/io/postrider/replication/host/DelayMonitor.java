@@ -1,14 +1,15 @@
 package io.postrider.replication.host;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.postrider.replication.api.Delay;
-import io.postrider.replication.raft.DelayWindow;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.HostEnvironment;
+import io.postrider.replication.raft.DelayWindow;
 import io.postrider.replication.store.SegmentStore;
 import io.postrider.replication.store.ShardLog;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /** Measures the local part of a commit's latency: the wait for the event loop, and then for the log's pending writes. */
 public final class DelayMonitor {
     private static final int PROBE_TIMEOUT_MS = 1000;
@@ -63,7 +64,8 @@ public final class DelayMonitor {
             if (indexSum == lastIndexSum) {
                 takeSample(loop.getNanoTime());
             } else {
-                // Ticks fall into step with periodic stalls, such as those of a CPU quota. An idle loop saves these wake-ups.
+                // Ticks fall into step with periodic stalls, such as those of a CPU quota. An idle loop saves these
+                // wake-ups.
                 long offsetNanos = loop.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(tickMs));
                 long dueNanos = loop.getNanoTime() + offsetNanos;
                 loop.schedule(offsetNanos, TimeUnit.NANOSECONDS, () -> takeSample(dueNanos));

@@ -140,7 +140,10 @@ final class Proposer {
     /** Defers new proposals, so that those in the log are answered and the target's log becomes complete. */
     boolean transferLeadership(long nodeId) {
         FollowerHealth target = findFollower(nodeId);
-        if (target == null || !target.isVoter() || !(target.isCaughtUp() || target.hasAllCommittedEntries()) || isChangeInProgress()) {
+        if (target == null
+                || !target.isVoter()
+                || !(target.isCaughtUp() || target.hasAllCommittedEntries())
+                || isChangeInProgress()) {
             return false;
         }
         transferTarget = target;
@@ -154,7 +157,8 @@ final class Proposer {
         if (transferTarget != null && !isTimeoutNowSent) {
             LogPosition last = log.getIndex().getLastPosition();
             // A slow leader would apply its proposals too late. Their callers repeat them at the successor.
-isTimeoutNowSent = transferTickCount > 1 || Math.min(transferTarget.getMatchIndex(), applier.getAppliedIndex()) == last.index();
+            isTimeoutNowSent = transferTickCount > 1
+                    || Math.min(transferTarget.getMatchIndex(), applier.getAppliedIndex()) == last.index();
             if (isTimeoutNowSent) {
                 context.send(context.getPeer(transferTarget.getNode()), new Message.TimeoutNow(log.getTerm(), last));
             }

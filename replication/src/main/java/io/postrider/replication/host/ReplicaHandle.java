@@ -44,10 +44,15 @@ final class ReplicaHandle implements Replica {
 
     @Override
     public boolean isConnected() {
-        return replica != null && replica.isConnected(); }
+        return replica != null && replica.isConnected();
+    }
 
-@Override
-public void probeLeader() { if (replica != null) { replica.probeLeader(); } }
+    @Override
+    public void probeLeader() {
+        if (replica != null) {
+            replica.probeLeader();
+        }
+    }
 
     @Override
     public ReplicaStatus getStatus() {

@@ -32,7 +32,7 @@ public final class ReplicaHost {
     private final HostListener listener;
     private final SegmentStore store;
     private final FrameBatcher batcher;
-private final DelayMonitor delayMonitor;
+    private final DelayMonitor delayMonitor;
     private final Map<Integer, ShardReplica> replicas = new TreeMap<>();
 
     /** The shards whose only replica on this disk so far was created by this process. */
@@ -46,7 +46,8 @@ private final DelayMonitor delayMonitor;
         this.listener = listener;
         batcher = new FrameBatcher(environment.loop());
         store = new SegmentStore(environment, this::onFatalError);
-delayMonitor = new DelayMonitor(environment, store, () -> replicas.values().forEach(ShardReplica::sampleDelays));
+        delayMonitor =
+                new DelayMonitor(environment, store, () -> replicas.values().forEach(ShardReplica::sampleDelays));
     }
 
     /** Reads the store, which blocks, reports each stored replica to {@code listener}, and starts receiving frames. */
@@ -70,9 +71,11 @@ delayMonitor = new DelayMonitor(environment, store, () -> replicas.values().forE
         return replicas.values().stream().anyMatch(ShardReplica::hasApplyBacklog);
     }
 
-    public DelayMonitor getDelayMonitor() { return delayMonitor; }
+    public DelayMonitor getDelayMonitor() {
+        return delayMonitor;
+    }
 
-public @Nullable Replica getReplica(int shardId) {
+    public @Nullable Replica getReplica(int shardId) {
         ShardReplica replica = replicas.get(shardId);
         return replica == null ? null : replica.getHandle();
     }
@@ -223,7 +226,7 @@ public @Nullable Replica getReplica(int shardId) {
             scheduleTick(tickNumber + 1);
             List.copyOf(replicas.values()).forEach(replica -> replica.onTick(tickNumber));
             store.onTick();
-delayMonitor.onTick();
+            delayMonitor.onTick();
             listener.onTick(tickNumber);
         });
     }

@@ -40,7 +40,7 @@ final class ShardReplica implements ConsensusListener {
     private final Applier applier;
     private final Compactor compactor;
     private final SnapshotServer snapshotServer;
-private final LagMonitor lag = new LagMonitor();
+    private final LagMonitor lag = new LagMonitor();
     private @Nullable Recovery recovery;
     private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
@@ -67,8 +67,9 @@ private final LagMonitor lag = new LagMonitor();
         handle.attachReplica(this);
         log.setDurabilityListener(() -> {
             if (consensus != null) {
-                consensus.onEntriesDurable(); }
-updateLag();
+                consensus.onEntriesDurable();
+            }
+            updateLag();
         });
         SnapshotInfo snapshot = log.getSnapshot();
         if (snapshot != null) {
@@ -115,15 +116,19 @@ updateLag();
                 last.index(),
                 log.getCommitIndex(),
                 applier.getAppliedIndex(),
-                recovery == null ? waitReason : recovery.describeWait(), lag.isLagging(),
+                recovery == null ? waitReason : recovery.describeWait(),
+                lag.isLagging(),
                 listFollowers().stream().map(FollowerHealth::getStatus).toList());
     }
 
     void onMessage(Peer sender, Message message, List<LogRecord> entries) {
         switch (message) {
             case Message.RaftMessage raftMessage -> {
-                if (message instanceof Message.Append append) { lag.onLeaderCommitted(append.term(), append.commitIndex()); }
-if (consensus != null) { consensus.onMessage(sender, raftMessage, entries);
+                if (message instanceof Message.Append append) {
+                    lag.onLeaderCommitted(append.term(), append.commitIndex());
+                }
+                if (consensus != null) {
+                    consensus.onMessage(sender, raftMessage, entries);
                     evictEntries();
                 }
             }
@@ -156,8 +161,8 @@ if (consensus != null) { consensus.onMessage(sender, raftMessage, entries);
             download.onTick();
         }
         snapshotServer.onTick();
-lag.onTick();
-updateLag();
+        lag.onTick();
+        updateLag();
         evictEntries();
 
         long neededIndex = getReplicatedIndex();
@@ -168,11 +173,17 @@ updateLag();
         spreadMembership();
     }
 
-    void sampleDelays() { listFollowers().forEach(FollowerHealth::sampleDelay); }
+    void sampleDelays() {
+        listFollowers().forEach(FollowerHealth::sampleDelay);
+    }
 
-void probeLeader() { if (consensus != null) { consensus.probeLeader(); } }
+    void probeLeader() {
+        if (consensus != null) {
+            consensus.probeLeader();
+        }
+    }
 
-void onDisconnect(long nodeId) {
+    void onDisconnect(long nodeId) {
         if (consensus != null) {
             consensus.onDisconnect(nodeId);
         }
@@ -239,7 +250,7 @@ void onDisconnect(long nodeId) {
     public void onCommitted(long commitIndex) {
         Membership previous = log.getCommittedMembership();
         log.setCommitIndex(commitIndex);
-lag.onLeaderCommitted(log.getTerm(), commitIndex);
+        lag.onLeaderCommitted(log.getTerm(), commitIndex);
         applier.scheduleBatch();
         if (log.getCommittedMembership() != previous) {
             onMembershipCommitted();
@@ -305,10 +316,12 @@ lag.onLeaderCommitted(log.getTerm(), commitIndex);
         log.evictEntries(getReplicatedIndex(), applier.getAppliedIndex());
     }
 
-    private void updateLag() { lag.onProgress(Math.min(applier.getAppliedIndex(), log.getDurableIndex())); }
+    private void updateLag() {
+        lag.onProgress(Math.min(applier.getAppliedIndex(), log.getDurableIndex()));
+    }
 
-private void onApplied() {
-updateLag();
+    private void onApplied() {
+        updateLag();
         evictEntries();
         compactor.onApplied(applier.getStateIndex());
         onFollowerProgress();

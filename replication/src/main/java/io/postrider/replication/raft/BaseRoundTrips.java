@@ -4,6 +4,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+
 /**
  * The lowest round-trip time to each peer of a replica, across terms. It tells a distant peer from a delayed one, and
  * rises slowly so that a lasting change of route becomes normal.
@@ -30,6 +31,8 @@ final class BaseRoundTrips {
 
     int getRoundTripMs(long nodeId) {
         Sample sample = lowestSamples.get(nodeId);
-        return sample == null ? UNKNOWN : (int) (sample.roundTripMs() + (loop.getNanoTime() - sample.timeNanos()) / NANOS_PER_ADDED_MS);
+        return sample == null
+                ? UNKNOWN
+                : (int) (sample.roundTripMs() + (loop.getNanoTime() - sample.timeNanos()) / NANOS_PER_ADDED_MS);
     }
 }

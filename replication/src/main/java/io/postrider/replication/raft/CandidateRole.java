@@ -53,9 +53,13 @@ final class CandidateRole {
         preVote.grantedNodeIds().clear();
     }
 
-    void repeatPreVote() { if (vote == null) { startPreVote(); } }
+    void repeatPreVote() {
+        if (vote == null) {
+            startPreVote();
+        }
+    }
 
-void startVote() {
+    void startVote() {
         if (!canCampaign()) {
             return;
         }

@@ -1,7 +1,8 @@
 package io.postrider.replication.raft;
 
-import java.util.Arrays;
 import io.postrider.replication.api.Delay;
+import java.util.Arrays;
+
 /** The delays at random moments of the last twelve ticks. */
 public final class DelayWindow {
     public static final int SAMPLES_PER_TICK = 3;

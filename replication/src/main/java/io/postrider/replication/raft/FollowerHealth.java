@@ -1,9 +1,9 @@
 package io.postrider.replication.raft;
 
-import java.util.ArrayDeque;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.wire.Message;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
 /** What a leader knows about the condition of another member. */
 public final class FollowerHealth {
     private static final int RECENT_TICK_COUNT = 3;
-private static final int MAX_TIMED_SEND_COUNT = 1024;
+    private static final int MAX_TIMED_SEND_COUNT = 1024;
 
     private final ReplicaContext context;
     private final NodeInfo node;
     private final long[] recentCommitIndexes = new long[RECENT_TICK_COUNT];
     private final BaseRoundTrips baseRoundTrips;
-private final DelayWindow delays = new DelayWindow();
-private final ArrayDeque<Send> unacknowledgedSends = new ArrayDeque<>();
+    private final DelayWindow delays = new DelayWindow();
+    private final ArrayDeque<Send> unacknowledgedSends = new ArrayDeque<>();
 
-private Message.@Nullable Health reported;
+    private Message.@Nullable Health reported;
     private long responseNanos;
     private int silentTickCount;
     private int roundTripMs;
@@ -28,8 +28,8 @@ private Message.@Nullable Health reported;
 
     private record Send(long lastIndex, long timeNanos) {}
 
-FollowerHealth(ReplicaContext context, NodeInfo node, BaseRoundTrips baseRoundTrips) {
-this.baseRoundTrips = baseRoundTrips;
+    FollowerHealth(ReplicaContext context, NodeInfo node, BaseRoundTrips baseRoundTrips) {
+        this.baseRoundTrips = baseRoundTrips;
         this.context = context;
         this.node = node;
         responseNanos = context.getLoop().getNanoTime();
@@ -52,20 +52,30 @@ this.baseRoundTrips = baseRoundTrips;
 
     void setMatchIndex(long index) {
         matchIndex = index;
-while (!unacknowledgedSends.isEmpty() && unacknowledgedSends.getFirst().lastIndex() <= index) { unacknowledgedSends.removeFirst(); }
-}
+        while (!unacknowledgedSends.isEmpty() && unacknowledgedSends.getFirst().lastIndex() <= index) {
+            unacknowledgedSends.removeFirst();
+        }
+    }
 
-void onEntriesSent(long lastIndex) {
- if (unacknowledgedSends.size() < MAX_TIMED_SEND_COUNT) { unacknowledgedSends.add(new Send(lastIndex, context.getLoop().getNanoTime())); }
-}
+    void onEntriesSent(long lastIndex) {
+        if (unacknowledgedSends.size() < MAX_TIMED_SEND_COUNT) {
+            unacknowledgedSends.add(new Send(lastIndex, context.getLoop().getNanoTime()));
+        }
+    }
 
-/** Silence is a failure and not a delay, so it does not count against a member that returns. */
-public void sampleDelay() {
- Send oldest = unacknowledgedSends.peekFirst();
- delays.addSample(oldest == null || !isResponsive() ? 0 : TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - oldest.timeNanos()) - getBaseRoundTripMs());
-}
+    /** Silence is a failure and not a delay, so it does not count against a member that returns. */
+    public void sampleDelay() {
+        Send oldest = unacknowledgedSends.peekFirst();
+        delays.addSample(
+                oldest == null || !isResponsive()
+                        ? 0
+                        : TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - oldest.timeNanos())
+                                - getBaseRoundTripMs());
+    }
 
-int getBaseRoundTripMs() { return baseRoundTrips.getRoundTripMs(node.id()); }
+    int getBaseRoundTripMs() {
+        return baseRoundTrips.getRoundTripMs(node.id());
+    }
 
     void setReported(Message.Health health) {
         reported = health;
@@ -73,10 +83,11 @@ int getBaseRoundTripMs() { return baseRoundTrips.getRoundTripMs(node.id()); }
 
     void onResponse() {
         responseNanos = context.getLoop().getNanoTime();
-        silentTickCount = 0; }
+        silentTickCount = 0;
+    }
 
-void addRoundTripSample(long roundTripSampleMs) {
-baseRoundTrips.addSample(node.id(), roundTripSampleMs);
+    void addRoundTripSample(long roundTripSampleMs) {
+        baseRoundTrips.addSample(node.id(), roundTripSampleMs);
         roundTripMs =
                 Math.clamp(roundTripSampleMs, roundTripMs, context.getSettings().electionTimeoutMs());
     }
@@ -118,13 +129,17 @@ baseRoundTrips.addSample(node.id(), roundTripSampleMs);
     }
 
     /** Unlike {@link #isCaughtUp}, it does not depend on how long reports take to reach this leader. */
-public boolean hasAllCommittedEntries() {
- return reported != null && isResponsive() && !reported.isRecovering() && matchIndex >= context.log().getCommitIndex();
-}
+    public boolean hasAllCommittedEntries() {
+        return reported != null
+                && isResponsive()
+                && !reported.isRecovering()
+                && matchIndex >= context.log().getCommitIndex();
+    }
 
-public ReplicaStatus.Follower getStatus() {
+    public ReplicaStatus.Follower getStatus() {
         long silenceMs = TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - responseNanos);
-        
-        return new ReplicaStatus.Follower(node, isVoter(), silenceMs, getBaseRoundTripMs(), delays.getDelay(), isCaughtUp());
+
+        return new ReplicaStatus.Follower(
+                node, isVoter(), silenceMs, getBaseRoundTripMs(), delays.getDelay(), isCaughtUp());
     }
 }

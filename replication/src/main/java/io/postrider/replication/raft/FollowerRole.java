@@ -14,7 +14,7 @@ final class FollowerRole {
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
-private final LeaderProbe probe;
+    private final LeaderProbe probe;
     private Peer leader;
     private long matchIndex;
     private long acknowledgedIndex;
@@ -27,12 +27,17 @@ private final LeaderProbe probe;
         this.listener = listener;
         this.leader = leader;
         log = context.log();
-probe = new LeaderProbe(context.getLoop(), () -> context.send(this.leader, new Message.HeartbeatRequest(log.getTerm())), onLeaderSilent);
+        probe = new LeaderProbe(
+                context.getLoop(),
+                () -> context.send(this.leader, new Message.HeartbeatRequest(log.getTerm())),
+                onLeaderSilent);
     }
 
-    LeaderProbe getProbe() { return probe; }
+    LeaderProbe getProbe() {
+        return probe;
+    }
 
-long getLeaderId() {
+    long getLeaderId() {
         return leader.getNodeId();
     }
 
@@ -49,7 +54,7 @@ long getLeaderId() {
 
     void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
         leader = sender;
-probe.onLeaderHeard(append.roundTripMs());
+        probe.onLeaderHeard(append.roundTripMs());
         silentTickCount = 0;
         matchIndex = Math.max(matchIndex, log.getCommitIndex());
         EntryIndex index = log.getIndex();

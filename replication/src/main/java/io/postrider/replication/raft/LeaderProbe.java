@@ -2,8 +2,9 @@ package io.postrider.replication.raft;
 
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks a leader on demand, which finds a silent failure sooner than heartbeats do and costs an idle shard nothing. See
  * journal/failover-time.md.

@@ -28,7 +28,7 @@ final class LeaderRole {
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
-private final BaseRoundTrips baseRoundTrips;
+    private final BaseRoundTrips baseRoundTrips;
     private final long startNanos;
     private final long firstIndex;
     private final List<Replicator> replicators = new ArrayList<>();
@@ -54,7 +54,7 @@ private final BaseRoundTrips baseRoundTrips;
     private record Confirmation(long sequence, Runnable callback) {}
 
     LeaderRole(ReplicaContext context, ConsensusListener listener, BaseRoundTrips baseRoundTrips) {
-this.baseRoundTrips = baseRoundTrips;
+        this.baseRoundTrips = baseRoundTrips;
         this.context = context;
         this.listener = listener;
         log = context.log();
@@ -68,9 +68,11 @@ this.baseRoundTrips = baseRoundTrips;
         return followers;
     }
 
-    BaseRoundTrips getBaseRoundTrips() { return baseRoundTrips; }
+    BaseRoundTrips getBaseRoundTrips() {
+        return baseRoundTrips;
+    }
 
-long getReplicatedIndex() {
+    long getReplicatedIndex() {
         long index = log.getCommitIndex();
         for (FollowerHealth follower : followers) {
             index = Math.min(index, follower.getMatchIndex());
@@ -104,11 +106,13 @@ long getReplicatedIndex() {
     }
 
     void sendHeartbeat(long nodeId) {
- Replicator replicator = findReplicator(nodeId);
- if (replicator != null) { replicator.sendHeartbeat(false); }
-}
+        Replicator replicator = findReplicator(nodeId);
+        if (replicator != null) {
+            replicator.sendHeartbeat(false);
+        }
+    }
 
-void onResponse(long nodeId, Message.AppendResponse response) {
+    void onResponse(long nodeId, Message.AppendResponse response) {
         Replicator replicator = findReplicator(nodeId);
         if (replicator != null) {
             replicator.onResponse(response, (getElapsedMicros() - response.sequence()) / 1000);

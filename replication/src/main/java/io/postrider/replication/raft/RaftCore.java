@@ -24,13 +24,13 @@ public final class RaftCore {
     private final ReplicaContext context;
     private final ConsensusListener listener;
     private final ShardLog log;
-private final BaseRoundTrips baseRoundTrips;
+    private final BaseRoundTrips baseRoundTrips;
     private @Nullable LeaderRole leader;
     private @Nullable FollowerRole follower;
     private @Nullable CandidateRole candidate;
     private long replicatedIndex;
     private int roundTripMs;
-private int timeoutTicks;
+    private int timeoutTicks;
     /** Whether this replica may refuse one pre-vote in order to succeed the last leader itself. */
     private boolean isSuccessor;
 
@@ -38,7 +38,7 @@ private int timeoutTicks;
         this.context = context;
         this.listener = listener;
         log = context.log();
-baseRoundTrips = new BaseRoundTrips(context.getLoop());
+        baseRoundTrips = new BaseRoundTrips(context.getLoop());
         boolean isFirstVoter = log.getEffectiveMembership().voters().getFirst().id() == context.getNodeId();
         becomeCandidate(isFirstVoter ? 0 : context.getSettings().heartbeatMs());
     }
@@ -66,8 +66,12 @@ baseRoundTrips = new BaseRoundTrips(context.getLoop());
                     leader.onResponse(sender.getNodeId(), response);
                 }
             }
-            case Message.HeartbeatRequest _ -> { if (leader != null) { leader.sendHeartbeat(sender.getNodeId()); } }
-case Message.TimeoutNow timeout -> {
+            case Message.HeartbeatRequest _ -> {
+                if (leader != null) {
+                    leader.sendHeartbeat(sender.getNodeId());
+                }
+            }
+            case Message.TimeoutNow timeout -> {
                 if (isCurrent && timeout.last().equals(log.getIndex().getLastPosition())) {
                     becomeCandidate(context.getSettings().heartbeatMs()).startVote();
                 }
@@ -87,14 +91,19 @@ case Message.TimeoutNow timeout -> {
             }
         } else if (follower != null) {
             follower.onTick(tickNumber);
-            if (follower.getSilentTickCount() > timeoutTicks) { onLeaderSilent();
+            if (follower.getSilentTickCount() > timeoutTicks) {
+                onLeaderSilent();
             }
         }
     }
 
-    public void probeLeader() { if (follower != null) { follower.getProbe().start(); } }
+    public void probeLeader() {
+        if (follower != null) {
+            follower.getProbe().start();
+        }
+    }
 
-public void onDisconnect(long nodeId) {
+    public void onDisconnect(long nodeId) {
         if (follower != null && follower.getLeaderId() == nodeId) {
             becomeCandidate(DISCONNECT_DELAY_MS);
         }
@@ -141,11 +150,11 @@ public void onDisconnect(long nodeId) {
     }
 
     private void onLeaderSilent() {
-LOGGER.info("shard {}: the leader of term {} is silent", log.getShardId(), log.getTerm());
-becomeCandidate(0);
-}
+        LOGGER.info("shard {}: the leader of term {} is silent", log.getShardId(), log.getTerm());
+        becomeCandidate(0);
+    }
 
-private void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
+    private void onAppend(Peer sender, Message.Append append, List<LogRecord> entries) {
         if (follower == null) {
             leaveRole();
             follower = new FollowerRole(context, listener, sender, this::onLeaderSilent);
@@ -153,8 +162,8 @@ private void onAppend(Peer sender, Message.Append append, List<LogRecord> entrie
         }
         replicatedIndex = append.replicatedIndex();
         roundTripMs = append.roundTripMs();
-timeoutTicks = context.getTimeoutTicks(roundTripMs + append.idleDelayMs() / 2);
-baseRoundTrips.addSample(sender.getNodeId(), append.baseRoundTripMs());
+        timeoutTicks = context.getTimeoutTicks(roundTripMs + append.idleDelayMs() / 2);
+        baseRoundTrips.addSample(sender.getNodeId(), append.baseRoundTripMs());
         follower.onAppend(sender, append, entries);
     }
 
@@ -177,11 +186,14 @@ baseRoundTrips.addSample(sender.getNodeId(), append.baseRoundTripMs());
         boolean isPreferred = sender.getNodeId() < context.getNodeId()
                 || !request.last().equals(log.getIndex().getLastPosition());
         if (isGranted && isPreferred && candidate != null) {
-            candidate.cancelPreVote(); }
-else if (candidate != null && !request.last().isAtLeast(log.getIndex().getLastPosition()) && !listener.hasApplyBacklog()) {
-// The sender may have refused this replica's last pre-vote just before it lost the leader too.
-candidate.repeatPreVote(); }
-probeLeader();
+            candidate.cancelPreVote();
+        } else if (candidate != null
+                && !request.last().isAtLeast(log.getIndex().getLastPosition())
+                && !listener.hasApplyBacklog()) {
+            // The sender may have refused this replica's last pre-vote just before it lost the leader too.
+            candidate.repeatPreVote();
+        }
+        probeLeader();
         context.send(sender, new Message.VoteResponse(log.getTerm(), request.nonce(), true, isGranted));
     }
 
@@ -227,8 +239,11 @@ probeLeader();
     }
 
     private void leaveRole() {
-        if (follower != null) { follower.getProbe().stop(); follower = null; }
-if (candidate != null) {
+        if (follower != null) {
+            follower.getProbe().stop();
+            follower = null;
+        }
+        if (candidate != null) {
             candidate.close();
             candidate = null;
         }

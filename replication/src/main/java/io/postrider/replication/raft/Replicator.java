@@ -81,7 +81,9 @@ final class Replicator {
         if (response.sequence() > confirmedSequence) {
             confirmedSequence = response.sequence();
             health.onResponse();
-if (confirmedSequence > lastDeferrableSequence) { health.addRoundTripSample(roundTripMs); }
+            if (confirmedSequence > lastDeferrableSequence) {
+                health.addRoundTripSample(roundTripMs);
+            }
         }
         if (response.sequence() == confirmedSequence) {
             health.setReported(response.health());
@@ -145,7 +147,7 @@ if (confirmedSequence > lastDeferrableSequence) { health.addRoundTripSample(roun
     private void sendEntries(List<LogRecord> entries) {
         sendAppend(sentIndex, entries, false);
         sentIndex += entries.size();
-health.onEntriesSent(sentIndex);
+        health.onEntriesSent(sentIndex);
     }
 
     private void sendAppend(long previousIndex, List<LogRecord> entries, boolean isDeferrable) {
@@ -160,7 +162,10 @@ health.onEntriesSent(sentIndex);
                 index.getPosition(previousIndex),
                 log.getCommitIndex(),
                 leader.getReplicatedIndex(),
-                health.getRoundTripMs(), isDeferrable, health.getBaseRoundTripMs(), leader.getIdleDelayMs());
+                health.getRoundTripMs(),
+                isDeferrable,
+                health.getBaseRoundTripMs(),
+                leader.getIdleDelayMs());
         context.send(peer, append, entries);
     }
 }

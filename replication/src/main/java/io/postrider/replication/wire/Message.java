@@ -32,7 +32,9 @@ public sealed interface Message {
             long commitIndex,
             long replicatedIndex,
             int roundTripMs,
-            boolean isDeferrable, int baseRoundTripMs, int idleDelayMs)
+            boolean isDeferrable,
+            int baseRoundTripMs,
+            int idleDelayMs)
             implements RaftMessage {}
 
     /**
@@ -60,9 +62,10 @@ public sealed interface Message {
     record TimeoutNow(long term, LogPosition last) implements RaftMessage {}
 
     /** Asks the leader for a heartbeat now, because a caller has had no response from it. */
-@Tag(20) record HeartbeatRequest(long term) implements RaftMessage {}
+    @Tag(20)
+    record HeartbeatRequest(long term) implements RaftMessage {}
 
-/** Spreads a committed membership, which creates or deletes the receiver's replica, and asks for its state. */
+    /** Spreads a committed membership, which creates or deletes the receiver's replica, and asks for its state. */
     @Tag(6)
     record StateQuery(long nonce, Membership committed) implements Message {}
 

@@ -1,6 +1,5 @@
 package io.postrider.server.node;
 
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current addresses of the nodes with which this node shares a shard, and of the catalog's replicas.
@@ -50,9 +50,13 @@ final class AddressBook {
         return getEntry(node).node;
     }
 
-    @Nullable NodeInfo findNode(long nodeId) { Entry entry = entries.get(nodeId); return entry == null ? null : entry.node; }
+    @Nullable
+    NodeInfo findNode(long nodeId) {
+        Entry entry = entries.get(nodeId);
+        return entry == null ? null : entry.node;
+    }
 
-void offerAddress(NodeInfo claim) {
+    void offerAddress(NodeInfo claim) {
         Entry entry = entries.get(claim.id());
         if (entry == null || entry.node.equals(claim) || claim.id() == self.id() || !probedAddresses.add(claim)) {
             return;

@@ -1,6 +1,5 @@
 package io.postrider.server.node;
 
-import io.postrider.replication.api.Delay;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.model.ShardReport;
@@ -9,6 +8,7 @@ import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
@@ -32,12 +32,12 @@ final class LeadershipTransfer {
     private static final int COLD_MESSAGES_PER_SECOND = 2000;
 
     /** A pause of this length restarts the wait of a node that has failed repeatedly. */
-private static final int MIN_PAUSE_MS = 100;
+    private static final int MIN_PAUSE_MS = 100;
 
-private final NodeLoop loop;
+    private final NodeLoop loop;
     private final Replica replica;
     private final HostedShard shard;
-private final ReturnBackoff backoff;
+    private final ReturnBackoff backoff;
     private @Nullable Stopwatch caughtUpAge;
     private @Nullable Cancellable pendingOffer;
     private final Stopwatch termAge;
@@ -47,7 +47,7 @@ private final ReturnBackoff backoff;
     private int transferCount;
 
     LeadershipTransfer(NodeLoop loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
-this.backoff = backoff;
+        this.backoff = backoff;
         this.loop = loop;
         this.replica = replica;
         this.shard = shard;
@@ -80,8 +80,10 @@ this.backoff = backoff;
                 .findAny()
                 .orElse(null);
         Delay ownDelay = SlowLeaderCheck.getCommitDelay(loop, status);
-if (target != null && isUnfit(target, ownDelay)) { target = null; }
-if (target == null || targetId != plan.getDesiredLeaderId()) {
+        if (target != null && isUnfit(target, ownDelay)) {
+            target = null;
+        }
+        if (target == null || targetId != plan.getDesiredLeaderId()) {
             targetId = plan.getDesiredLeaderId();
             stop();
         }
@@ -93,22 +95,26 @@ if (target == null || targetId != plan.getDesiredLeaderId()) {
             caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
             boolean isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
                     > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
-            warmUpMs = Math.max(backoff.getDelayMs(), isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0);
+            warmUpMs = Math.max(
+                    backoff.getDelayMs(),
+                    isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0);
         }
         // The first offer makes the node compile the handlers during the warm-up.
         if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
-            offerLeadership(loop.getAgent().getAddresses().resolveNode(target.node()), new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs()));
+            offerLeadership(
+                    loop.getAgent().getAddresses().resolveNode(target.node()),
+                    new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs()));
         }
     }
 
     /** The limit is half of that at which a leader resigns, so that leadership does not oscillate. */
-private boolean isUnfit(Follower target, Delay ownDelay) {
- long toleratedMs = 2L * ownDelay.highMs();
- return target.delay().sustainedMs() > Math.max(SlowLeaderCheck.MIN_DELAY_MS / 2, toleratedMs)
-   || (backoff.getDelayMs() > 0 && target.delay().highMs() > Math.max(MIN_PAUSE_MS, toleratedMs));
-}
+    private boolean isUnfit(Follower target, Delay ownDelay) {
+        long toleratedMs = 2L * ownDelay.highMs();
+        return target.delay().sustainedMs() > Math.max(SlowLeaderCheck.MIN_DELAY_MS / 2, toleratedMs)
+                || (backoff.getDelayMs() > 0 && target.delay().highMs() > Math.max(MIN_PAUSE_MS, toleratedMs));
+    }
 
-private boolean isTargetWarm() {
+    private boolean isTargetWarm() {
         return caughtUpAge != null && caughtUpAge.getElapsedMs() >= warmUpMs;
     }
 
@@ -119,21 +125,13 @@ private boolean isTargetWarm() {
 
     private void offerLeadership(NodeInfo target, ClusterRequest.OfferLeadership offer) {
         Router router = loop.getRouter();
-        pendingOffer = router.callNode(
-                target,
-                replica.getShardId(),
-                offer,
-                OFFER_TIMEOUT_MS,
-                response -> {
-                    pendingOffer =
-                            OFFER_BACKOFF.scheduleRetry(router.getLoop(), transferCount, () -> pendingOffer = null);
-                    if (response instanceof Response.Done
-                            && isTargetWarm()
-                            && replica.transferLeadership(target.id())) {
-                        transferCount++;
+        pendingOffer = router.callNode(target, replica.getShardId(), offer, OFFER_TIMEOUT_MS, response -> {
+            pendingOffer = OFFER_BACKOFF.scheduleRetry(router.getLoop(), transferCount, () -> pendingOffer = null);
+            if (response instanceof Response.Done && isTargetWarm() && replica.transferLeadership(target.id())) {
+                transferCount++;
 
-                        LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
-                    }
-                });
+                LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
+            }
+        });
     }
 }

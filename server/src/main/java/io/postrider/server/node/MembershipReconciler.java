@@ -26,8 +26,8 @@ final class MembershipReconciler {
     private static final int LEARNER_TIMEOUT_MS = 10_000;
     private static final int SEARCH_INTERVAL_MS = 2000;
 
-/** Machines that are started together come up at different times, so a new process waits this many repair delays. */
-private static final int START_UP_DELAY_COUNT = 6;
+    /** Machines that are started together come up at different times, so a new process waits this many repair delays. */
+    private static final int START_UP_DELAY_COUNT = 6;
 
     private final NodeLoop loop;
     private final NodeConfig config;
@@ -151,9 +151,15 @@ private static final int START_UP_DELAY_COUNT = 6;
 
     private void searchCandidate(ShardPlan plan, ReplicaStatus status) {
         List<NodeInfo> voters = replica.getMembership().voters();
-// Moves to the preferred node wait until it is a voter again.
-boolean isUrgent = !plan.desired().isEmpty() && !plan.desired().getFirst().isIn(voters);
-if (isSearching || (!isUrgent && lastSearchPlanVersion == plan.version() && lastSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) { return; }
+        // Moves to the preferred node wait until it is a voter again.
+        boolean isUrgent =
+                !plan.desired().isEmpty() && !plan.desired().getFirst().isIn(voters);
+        if (isSearching
+                || (!isUrgent
+                        && lastSearchPlanVersion == plan.version()
+                        && lastSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) {
+            return;
+        }
         boolean needsSubstitute = voters.size() < Membership.REPLICA_COUNT
                 || voters.stream()
                         .anyMatch(voter -> getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0);
@@ -227,7 +233,8 @@ if (isSearching || (!isUrgent && lastSearchPlanVersion == plan.version() && last
 
     private Fitness getFitness(ShardPlan plan, ReplicaStatus status, NodeInfo node) {
         int delayMs = config.settings().repairDelayMs();
-if (node.isIn(listSilentNodes(status, delayMs)) && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
+        if (node.isIn(listSilentNodes(status, delayMs))
+                && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
             return Fitness.LOST;
         }
         if (plan.leavingIds().contains(node.id())) {

@@ -149,8 +149,7 @@ final class NodeAgent {
             case ClusterRequest.GetCachedTopology get ->
                 responder.accept(new ClusterResponse.TopologyChanges(topology.listChanges(get.afterVersion(), role)));
             case ClusterRequest.GetNodeReport get ->
-                collectReport(
-                        get.isDetailed(), true, report -> responder.accept(createResponse(List.of(report))));
+                collectReport(get.isDetailed(), true, report -> responder.accept(createResponse(List.of(report))));
             case ClusterRequest.CollectReports collect ->
                 ReportCollector.collectDirectly(
                         router,
@@ -176,14 +175,19 @@ final class NodeAgent {
                         "controller version " + assignment.controllerVersion() + " is not yet saved");
     }
 
-    private Response createResponse(List<NodeReport> reports) { return new ClusterResponse.NodeReports(reports, router.getLoop().getWallClockMs()); }
+    private Response createResponse(List<NodeReport> reports) {
+        return new ClusterResponse.NodeReports(reports, router.getLoop().getWallClockMs());
+    }
 
-void collectReport(boolean isDetailed, boolean probesDisk, Consumer<NodeReport> callback) {
+    void collectReport(boolean isDetailed, boolean probesDisk, Consumer<NodeReport> callback) {
         Consumer<List<NodeReport>> merge = parts -> callback.accept(new NodeReport(
                 config.node().id(),
                 config.process(),
                 parts.stream().flatMap(part -> part.replicas().stream()).toList(),
-                parts.stream().flatMap(part -> part.shards().stream()).toList(), parts.stream().anyMatch(NodeReport::isDiskStalled), parts.stream().mapToInt(NodeReport::delayMs).max().orElse(0), NodeReport.ClockOffset.ZERO));
+                parts.stream().flatMap(part -> part.shards().stream()).toList(),
+                parts.stream().anyMatch(NodeReport::isDiskStalled),
+                parts.stream().mapToInt(NodeReport::delayMs).max().orElse(0),
+                NodeReport.ClockOffset.ZERO));
         if (isDetailed) {
             loops.<NodeReport>gatherResults((loop, onResult) -> loop.collectReport(probesDisk, onResult), merge);
         } else {

@@ -46,7 +46,7 @@ final class NodeLoop implements HostListener {
     private final Consumer<IOException> onFatalError;
     private final Router router;
     private final CatalogClient catalog;
-private final Stopwatch uptime;
+    private final Stopwatch uptime;
     private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
     private @Nullable ReplicaHost host;
     private boolean isStopping;
@@ -63,7 +63,7 @@ private final Stopwatch uptime;
         this.factory = factory;
         this.onFatalError = onFatalError;
         config = agent.getConfig();
-uptime = new Stopwatch(environment.loop());
+        uptime = new Stopwatch(environment.loop());
         router = loopIndex == 0 ? agent.getRouter() : agent.createRouter(environment);
         catalog = loopIndex == 0 ? agent.getCatalog() : new CatalogClient(agent, router);
     }
@@ -106,9 +106,11 @@ uptime = new Stopwatch(environment.loop());
         return Objects.requireNonNull(host);
     }
 
-    long getUptimeMs() { return uptime.getElapsedMs(); }
+    long getUptimeMs() {
+        return uptime.getElapsedMs();
+    }
 
-boolean isStopping() {
+    boolean isStopping() {
         return isStopping;
     }
 
@@ -147,11 +149,14 @@ boolean isStopping() {
     }
 
     void collectReport(boolean probesDisk, Consumer<NodeReport> callback) {
- if (probesDisk) { getHost().getDelayMonitor().probeDisk(isDurable -> callback.accept(buildReport(!isDurable))); }
- else { callback.accept(buildReport(false)); }
-}
+        if (probesDisk) {
+            getHost().getDelayMonitor().probeDisk(isDurable -> callback.accept(buildReport(!isDurable)));
+        } else {
+            callback.accept(buildReport(false));
+        }
+    }
 
-private NodeReport buildReport(boolean isDiskStalled) {
+    private NodeReport buildReport(boolean isDiskStalled) {
         List<NodeReport.ReplicaReport> replicas = new ArrayList<>();
         List<ShardReport> reports = new ArrayList<>();
         for (ShardSupervisor supervisor : supervisors.values()) {
@@ -161,7 +166,14 @@ private NodeReport buildReport(boolean isDiskStalled) {
                 reports.add(report);
             }
         }
-        return new NodeReport(config.node().id(), config.process(), replicas, reports, isDiskStalled, getHost().getDelayMonitor().getDelay().sustainedMs(), NodeReport.ClockOffset.ZERO);
+        return new NodeReport(
+                config.node().id(),
+                config.process(),
+                replicas,
+                reports,
+                isDiskStalled,
+                getHost().getDelayMonitor().getDelay().sustainedMs(),
+                NodeReport.ClockOffset.ZERO);
     }
 
     void handOver(Runnable onDone) {

@@ -1,9 +1,9 @@
 package io.postrider.server.node;
 
-import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 final class RequestDispatcher implements Network.Receiver {
     private final NodeLoop loop;
     private final NodeAgent agent;
-private final RequestRelay relay;
+    private final RequestRelay relay;
 
     /** Equal for the retransmissions of one call on one connection. */
     private record Responder(Peer sender, long callId) implements Consumer<Response> {
@@ -36,28 +36,36 @@ private final RequestRelay relay;
     RequestDispatcher(NodeLoop loop, Network network) {
         this.loop = loop;
         agent = loop.getAgent();
-relay = new RequestRelay(loop, network);
+        relay = new RequestRelay(loop, network);
     }
 
     @Override
     public void onFrame(Peer sender, Slice bytes) {
         RequestFrame frame = RequestFrame.CODEC.decode(bytes);
         Consumer<Response> responder = new Responder(sender, frame.callId());
-switch (frame.request()) { case ClusterRequest.Relay request -> relay.forwardRequest(sender, frame.shardId(), request);
-case ClusterRequest.RelayedResponse response when sender.getRole() == Role.NODE -> relay.forwardResponse(sender, response);
-case ClusterRequest.RelayedRequest relayed when sender.getRole() == Role.NODE -> dispatchRelayed(sender, relayed);
-default -> dispatchFrame(frame, sender.getRole(), responder);
-} }
+        switch (frame.request()) {
+            case ClusterRequest.Relay request -> relay.forwardRequest(sender, frame.shardId(), request);
+            case ClusterRequest.RelayedResponse response
+            when sender.getRole() == Role.NODE -> relay.forwardResponse(sender, response);
+            case ClusterRequest.RelayedRequest relayed
+            when sender.getRole() == Role.NODE -> dispatchRelayed(sender, relayed);
+            default -> dispatchFrame(frame, sender.getRole(), responder);
+        }
+    }
 
-private void dispatchRelayed(Peer sender, ClusterRequest.RelayedRequest relayed) {
-RequestFrame frame;
-try { frame = RequestFrame.CODEC.decode(relayed.frame()); } catch (MalformedDataException _) {
-// A caller's malformed frame must not close the connection between two nodes.
-return; }
-dispatchFrame(frame, relayed.role(), new RequestRelay.RelayedResponder(sender, relayed.callerId(), frame.callId()));
-}
+    private void dispatchRelayed(Peer sender, ClusterRequest.RelayedRequest relayed) {
+        RequestFrame frame;
+        try {
+            frame = RequestFrame.CODEC.decode(relayed.frame());
+        } catch (MalformedDataException _) {
+            // A caller's malformed frame must not close the connection between two nodes.
+            return;
+        }
+        dispatchFrame(
+                frame, relayed.role(), new RequestRelay.RelayedResponder(sender, relayed.callerId(), frame.callId()));
+    }
 
-private void dispatchFrame(RequestFrame frame, Role role, Consumer<Response> responder) {
+    private void dispatchFrame(RequestFrame frame, Role role, Consumer<Response> responder) {
         if (!(frame.request() instanceof ClusterRequest request)) {
             dispatchToLeader(frame.shardId(), frame.request(), role, responder);
             return;
@@ -79,7 +87,8 @@ private void dispatchFrame(RequestFrame frame, Role role, Consumer<Response> res
 
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,
-                    ClusterRequest.OfferLeadership _, ClusterRequest.EstimateCommitLatency _,
+                    ClusterRequest.OfferLeadership _,
+                    ClusterRequest.EstimateCommitLatency _,
                     ClusterRequest.RecoverReplica _ -> {
                 ShardSupervisor supervisor = loop.findSupervisor(shardId);
                 if (supervisor == null) {

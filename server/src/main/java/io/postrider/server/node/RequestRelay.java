@@ -1,22 +1,23 @@
 package io.postrider.server.node;
 
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
-import java.util.function.Consumer;
-import io.postrider.protocol.runtime.FrameType;
-import java.util.HashMap;
-import java.util.Map;
-import io.postrider.protocol.runtime.Network;
-import io.postrider.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
-import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
-import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.runtime.Peer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Passes requests to a node that their caller cannot reach, and the responses back. It keeps no state per call: the
  * caller retransmits, and the destination checks the caller's role.
@@ -49,9 +50,12 @@ final class RequestRelay {
             return;
         }
         // A random id keeps a late response to an earlier process from reaching another caller.
-        long callerId = idsByCaller.computeIfAbsent(caller, _ -> loop.getRouter().getLoop().getRandom().nextLong());
+        long callerId = idsByCaller.computeIfAbsent(
+                caller, _ -> loop.getRouter().getLoop().getRandom().nextLong());
         callersById.put(callerId, caller);
-        sendRequest(network.getPeer(destination, shardId), new ClusterRequest.RelayedRequest(callerId, caller.getRole(), request.frame()));
+        sendRequest(
+                network.getPeer(destination, shardId),
+                new ClusterRequest.RelayedRequest(callerId, caller.getRole(), request.frame()));
     }
 
     void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {

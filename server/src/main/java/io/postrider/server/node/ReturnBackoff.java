@@ -1,6 +1,7 @@
 package io.postrider.server.node;
 
 import io.postrider.protocol.runtime.EventLoop;
+
 /** Counts how often a shard's preferred node has recently lost the leadership. Every replica counts, since any may succeed it. */
 final class ReturnBackoff {
     private static final int INITIAL_DELAY_MS = 4000;
@@ -28,7 +29,8 @@ final class ReturnBackoff {
         if (leaderId == preferredId && !isPreferredLeading) {
             leadershipAge.restart();
         } else if (leaderId != preferredId && isPreferredLeading) {
-            failureCount = Math.clamp(failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS, 1, MAX_FAILURE_COUNT);
+            failureCount = Math.clamp(
+                    failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS, 1, MAX_FAILURE_COUNT);
         }
         isPreferredLeading = leaderId == preferredId;
     }

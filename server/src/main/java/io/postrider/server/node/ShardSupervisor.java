@@ -44,8 +44,8 @@ final class ShardSupervisor {
     private final HostedShard shard;
     private final ControllerQuorum controllers;
     private final SlowLeaderCheck slowLeaderCheck;
-private final ReturnBackoff returnBackoff;
-private final Stopwatch planAge;
+    private final ReturnBackoff returnBackoff;
+    private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
     private @Nullable ShardPlan plan;
 
@@ -72,8 +72,8 @@ private final Stopwatch planAge;
         eventLoop = loop.getRouter().getLoop();
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
         slowLeaderCheck = new SlowLeaderCheck(loop, replica);
-returnBackoff = new ReturnBackoff(eventLoop);
-planAge = new Stopwatch(eventLoop);
+        returnBackoff = new ReturnBackoff(eventLoop);
+        planAge = new Stopwatch(eventLoop);
         leaderlessAge = new Stopwatch(eventLoop);
         plan = agent.getRegistration().findPlan(replica.getShardId());
     }
@@ -104,9 +104,14 @@ planAge = new Stopwatch(eventLoop);
 
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
-observeLeader();
-if (shard.isLeader()) { slowLeaderCheck.resignIfSlow(); }
-if (isPlanReached && waitReason.isEmpty() && replica.isConnected() && ++skippedCheckCount <= MAX_SKIPPED_CHECK_COUNT) {
+        observeLeader();
+        if (shard.isLeader()) {
+            slowLeaderCheck.resignIfSlow();
+        }
+        if (isPlanReached
+                && waitReason.isEmpty()
+                && replica.isConnected()
+                && ++skippedCheckCount <= MAX_SKIPPED_CHECK_COUNT) {
             leaderlessAge.restart();
         } else if (!isClosed && checkIntervalMs >= MAX_CHECK_INTERVAL_MS) {
             runCheck();
@@ -141,20 +146,25 @@ if (isPlanReached && waitReason.isEmpty() && replica.isConnected() && ++skippedC
                 NodeInfo.listIds(replica.getMembership().voters()),
                 NodeInfo.listIds(MembershipReconciler.listSilentNodes(status)),
                 reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
-                status.waitReason(), status.isLagging()); }
+                status.waitReason(),
+                status.isLagging());
+    }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
         switch (request) {
             case ClusterRequest.Ping _ when shard.isLeader() -> responder.accept(Response.DONE);
             case ClusterRequest.Ping _ -> {
-// Callers ping followers when the leader does not respond.
-replica.probeLeader();
-responder.accept(shard.createRedirect());
-}
-case ClusterRequest.EstimateCommitLatency _ -> slowLeaderCheck.estimateCommitLatency(responder);
-case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
+                // Callers ping followers when the leader does not respond.
+                replica.probeLeader();
+                responder.accept(shard.createRedirect());
+            }
+            case ClusterRequest.EstimateCommitLatency _ -> slowLeaderCheck.estimateCommitLatency(responder);
+            case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.OfferLeadership offer
-            when acceptsLeadership(offer.planVersion()) -> { slowLeaderCheck.recordSubstituteDelay(offer.delayMs()); answerOffer(responder); }
+            when acceptsLeadership(offer.planVersion()) -> {
+                slowLeaderCheck.recordSubstituteDelay(offer.delayMs());
+                answerOffer(responder);
+            }
             case ClusterRequest.RecoverReplica recovery
             when replica.getStatus().waitReason() != null
                     && replica.getStatus().lastLogTerm() == recovery.lastLogTerm() -> {
@@ -191,7 +201,9 @@ case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.Plan
         if (reconciler != null) {
             reconciler.stop();
         }
-        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica, new LeadershipTransfer(loop, replica, shard, returnBackoff)) : null;
+        reconciler = shard.isLeader()
+                ? new MembershipReconciler(loop, replica, new LeadershipTransfer(loop, replica, shard, returnBackoff))
+                : null;
         scheduleCheck();
     }
 
@@ -213,12 +225,14 @@ case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.Plan
     }
 
     private void observeLeader() {
-NodeInfo leader = replica.getLeader();
-if (leader != null && plan != null) { returnBackoff.observeLeader(leader.id(), plan.getDesiredLeaderId()); }
-}
+        NodeInfo leader = replica.getLeader();
+        if (leader != null && plan != null) {
+            returnBackoff.observeLeader(leader.id(), plan.getDesiredLeaderId());
+        }
+    }
 
-private void runCheck() {
-observeLeader();
+    private void runCheck() {
+        observeLeader();
         skippedCheckCount = 0;
         isPlanReached = false;
         checkPeers(replica.getStatus());
@@ -246,7 +260,7 @@ observeLeader();
         String reason = status.waitReason();
         boolean isIrrelevant = plan != null && !plan.isEstablished();
         String shownReason = reason == null && status.isLagging() ? "catching up with the leader" : reason;
-waitReason = shownReason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + shownReason;
+        waitReason = shownReason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + shownReason;
         if (reason == null) {
             leaderlessAge.restart();
         }

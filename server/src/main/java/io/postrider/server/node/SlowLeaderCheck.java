@@ -1,23 +1,23 @@
 package io.postrider.server.node;
 
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
-import java.util.Collections;
-import java.util.function.Consumer;
-import io.postrider.replication.api.Delay;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.replication.api.Replica;
-import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.replication.api.Delay;
+import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a replica resign if its commits are delayed, for any cause, and the other voters would be much faster together.
@@ -50,12 +50,17 @@ final class SlowLeaderCheck {
         Delay local = loop.getHost().getDelayMonitor().getDelay();
         Delay fastest = null;
         for (Follower follower : status.followers()) {
-            if (follower.isVoter() && follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS
+            if (follower.isVoter()
+                    && follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS
                     && (fastest == null || follower.delay().sustainedMs() < fastest.sustainedMs())) {
                 fastest = follower.delay();
             }
         }
-        return fastest == null ? local : new Delay(Math.max(local.sustainedMs(), fastest.sustainedMs()), Math.max(local.highMs(), fastest.highMs()));
+        return fastest == null
+                ? local
+                : new Delay(
+                        Math.max(local.sustainedMs(), fastest.sustainedMs()),
+                        Math.max(local.highMs(), fastest.highMs()));
     }
 
     /** A delay that another leader has had too comes from the shard's load, and is no reason to resign again. */
@@ -68,10 +73,12 @@ final class SlowLeaderCheck {
     void resignIfSlow() {
         ReplicaStatus status = replica.getStatus();
         long loadDelayMs = substituteDelayAge.getElapsedMs() < SUBSTITUTE_DELAY_EXPIRY_MS ? substituteDelayMs : 0;
-        if (openQueryCount > 0 || getCommitDelay(loop, status).sustainedMs() < Math.max(MIN_DELAY_MS, 2 * loadDelayMs)) {
+        if (openQueryCount > 0
+                || getCommitDelay(loop, status).sustainedMs() < Math.max(MIN_DELAY_MS, 2 * loadDelayMs)) {
             return;
         }
-        List<Follower> voters = status.followers().stream().filter(Follower::isVoter).toList();
+        List<Follower> voters =
+                status.followers().stream().filter(Follower::isVoter).toList();
         Map<Follower, Integer> latenciesMs = new LinkedHashMap<>();
         openQueryCount = voters.size();
         for (Follower voter : voters) {
@@ -95,27 +102,48 @@ final class SlowLeaderCheck {
                 .findFirst()
                 .orElse(null);
         if (other == null || !replica.isConnected() || replica.isDiskFull() || loop.isStopping()) {
-            responder.accept(new Failure(ErrorCode.UNAVAILABLE, "this replica of shard " + replica.getShardId() + " cannot lead"));
+            responder.accept(new Failure(
+                    ErrorCode.UNAVAILABLE, "this replica of shard " + replica.getShardId() + " cannot lead"));
             return;
         }
         Stopwatch roundTrip = new Stopwatch(loop.getRouter().getLoop());
         callNode(other, new ClusterRequest.Ping(), PING_TIMEOUT_MS, response -> {
-            long latencyMs = roundTrip.getElapsedMs() + loop.getHost().getDelayMonitor().getDelay().highMs();
-            responder.accept(response instanceof Failure ? response : new ClusterResponse.CommitLatency(Math.clamp(latencyMs, 0, Integer.MAX_VALUE)));
+            long latencyMs = roundTrip.getElapsedMs()
+                    + loop.getHost().getDelayMonitor().getDelay().highMs();
+            responder.accept(
+                    response instanceof Failure
+                            ? response
+                            : new ClusterResponse.CommitLatency(Math.clamp(latencyMs, 0, Integer.MAX_VALUE)));
         });
     }
 
     private void compareLatencies(Map<Follower, Integer> latenciesMs) {
-        int baseRoundTripMs = latenciesMs.keySet().stream().mapToInt(Follower::baseRoundTripMs).min().orElseThrow();
+        int baseRoundTripMs = latenciesMs.keySet().stream()
+                .mapToInt(Follower::baseRoundTripMs)
+                .min()
+                .orElseThrow();
         long otherDelayMs = (long) Collections.max(latenciesMs.values()) - baseRoundTripMs;
         int delayMs = getCommitDelay(loop, replica.getStatus()).sustainedMs();
-        NodeInfo successor = Collections.min(latenciesMs.entrySet(), Map.Entry.comparingByValue()).getKey().node();
-        if (delayMs >= Math.max(MIN_DELAY_MS, MIN_GAIN_FACTOR * otherDelayMs) && replica.transferLeadership(successor.id())) {
-            LOGGER.warn("Shard {}: commits are delayed by {} ms; transferring leadership to {}", replica.getShardId(), delayMs, successor.getName());
+        NodeInfo successor = Collections.min(latenciesMs.entrySet(), Map.Entry.comparingByValue())
+                .getKey()
+                .node();
+        if (delayMs >= Math.max(MIN_DELAY_MS, MIN_GAIN_FACTOR * otherDelayMs)
+                && replica.transferLeadership(successor.id())) {
+            LOGGER.warn(
+                    "Shard {}: commits are delayed by {} ms; transferring leadership to {}",
+                    replica.getShardId(),
+                    delayMs,
+                    successor.getName());
         }
     }
 
     private void callNode(NodeInfo node, Request request, int timeoutMs, Consumer<Response> callback) {
-        loop.getRouter().callNode(loop.getAgent().getAddresses().resolveNode(node), replica.getShardId(), request, timeoutMs, callback);
+        loop.getRouter()
+                .callNode(
+                        loop.getAgent().getAddresses().resolveNode(node),
+                        replica.getShardId(),
+                        request,
+                        timeoutMs,
+                        callback);
     }
 }

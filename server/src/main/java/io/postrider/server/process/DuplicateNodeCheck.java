@@ -44,7 +44,8 @@ final class DuplicateNodeCheck {
                 return;
             }
             if (previous != null
-                    && requestReport(cluster, previous) instanceof ClusterResponse.NodeReports(List<NodeReport> reports, long _)
+                    && requestReport(cluster, previous)
+                            instanceof ClusterResponse.NodeReports(List<NodeReport> reports, long _)
                     && reports.getFirst().nodeId() == self.id()) {
                 ProcessInfo original = reports.getFirst().process();
                 throw new IllegalStateException("data directory " + directory + " is a copy of " + self.getName()

@@ -15,7 +15,7 @@ public final class SimulatedLoop implements EventLoop {
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final int batchIntervalMs;
+    private int batchIntervalMs;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
 
@@ -39,6 +39,10 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    public void setBatchIntervalMs(int intervalMs) {
+        batchIntervalMs = intervalMs;
     }
 
     /** A third of the loops batch like those of a one-core machine. */
