@@ -2,7 +2,6 @@ package io.postrider.server.local;
 
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.disk.FileDisk;
-import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeOptions;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
@@ -162,8 +161,7 @@ public final class LocalCluster implements AutoCloseable {
                 node.machine(),
                 controller.getLogFile().toString());
         try {
-            controller.startIfDown(
-                    nodeOptions, MachineShare.divideMachine(options.countServerCpus(), nodes.size()), options);
+            controller.startIfDown(nodeOptions, options.computeShare(node.machineIndex(), nodes.size()), options);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -2,13 +2,17 @@ package io.postrider.server.local;
 
 import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.model.Limits;
+import io.postrider.server.process.MachineShare;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToIntBiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How to start a {@link LocalCluster}. A count or limit that is not set is taken from the existing directory. */
 public final class LocalClusterOptions {
+    private static final long MACHINE_BYTES_PER_CPU = 4L << 30;
+
     final Path directory;
 
     @Nullable
@@ -29,6 +33,7 @@ public final class LocalClusterOptions {
     @Nullable
     String serverCpus;
 
+    List<List<Integer>> machineCpus = List.of();
     List<String> jvmOptions = List.of();
     boolean allowJavaHandlers;
     boolean detached;
@@ -77,6 +82,15 @@ public final class LocalClusterOptions {
         return this;
     }
 
+    /**
+     * Confines the nodes of machine {@code i} to {@code cpusByMachine.get(i)} instead, and sizes them as on a real machine with
+     * those cores and at most 4 GiB for each.
+     */
+    public LocalClusterOptions setMachineCpus(List<List<Integer>> cpusByMachine) {
+        machineCpus = List.copyOf(cpusByMachine);
+        return this;
+    }
+
     /** These take precedence over the heap size and collector that the launcher chooses. */
     public LocalClusterOptions setJvmOptions(List<String> options) {
         jvmOptions = List.copyOf(options);
@@ -95,7 +109,25 @@ public final class LocalClusterOptions {
         return this;
     }
 
-    int countServerCpus() {
+    /** Returns the CPU list of a machine's nodes, or null if they are not confined. */
+    @Nullable
+    String formatCpus(int machineIndex) {
+        return machineCpus.isEmpty()
+                ? serverCpus
+                : machineCpus.get(machineIndex).stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    MachineShare computeShare(int machineIndex, int totalNodeCount) {
+        MachineShare share = MachineShare.divideMachine(countServerCpus(), totalNodeCount);
+        if (machineCpus.isEmpty()) {
+            return share;
+        }
+        double coreCount = (double) machineCpus.get(machineIndex).size() * machineCpus.size() / totalNodeCount;
+        return new MachineShare(coreCount, Math.min(share.memoryBytes(), (long) (coreCount * MACHINE_BYTES_PER_CPU)))
+                .asDeployed();
+    }
+
+    private int countServerCpus() {
         if (serverCpus == null) {
             return Runtime.getRuntime().availableProcessors();
         }

@@ -63,8 +63,8 @@ final class NodeController {
         if (findProcess().isPresent()) {
             return;
         }
-        List<String> command =
-                new ArrayList<>(options.serverCpus == null ? List.of() : List.of("taskset", "-c", options.serverCpus));
+        String cpus = options.formatCpus(node.machineIndex());
+        List<String> command = new ArrayList<>(cpus == null ? List.of() : List.of("taskset", "-c", cpus));
         command.addAll(NodeLauncher.createCommand(label, nodeOptions, share, options.jvmOptions));
         Files.createDirectories(Objects.requireNonNull(logFile.getParent()));
         ProcessBuilder builder = options.detached
