@@ -35,6 +35,14 @@ public sealed interface TaskResult {
         }
     }
 
+    /** The worker has lost the slot, for a reason that lies outside this group. */
+    record Evicted(int taskIndex) implements TaskResult {
+        @Override
+        public int completedCount() {
+            return 0;
+        }
+    }
+
     /** A run was interrupted for the sake of other groups, or by accident. The slot is now empty. */
     record Preempted(int taskIndex, int completedCount) implements TaskResult {}
 

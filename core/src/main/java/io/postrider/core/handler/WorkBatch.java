@@ -29,6 +29,9 @@ public final class WorkBatch {
     /** The code whose runs the worker has found to be slow. */
     public final List<String> slowCodeHashes = new ArrayList<>();
 
+    /** The code of a run that could only be stopped by discarding every slot of the worker. */
+    public final List<String> destructiveCodeHashes = new ArrayList<>();
+
     private List<Task> tasks = new ArrayList<>();
 
     /** Lengthens the time after which the worker cuts a task short. */
@@ -86,6 +89,7 @@ public final class WorkBatch {
         records.truncate(0);
         results.clear();
         slowCodeHashes.clear();
+        destructiveCodeHashes.clear();
         // Storing a reference in an old object costs a memory fence and work for the collector.
         tasks = new ArrayList<>(tasks.size());
     }

@@ -117,10 +117,8 @@ final class HandlerScheduler {
     }
 
     private Lane selectLane(Group group) {
-        if (lanePolicy.isCodeIsolated(group)
-                && group.laneIndex == LanePolicy.SHARED_LANE
-                && group.runningLaneIndex == Group.NONE) {
-            changeLane(group, LanePolicy.SLOW_LANE);
+        if (group.runningLaneIndex == Group.NONE) {
+            changeLane(group, lanePolicy.adjustLane(group, group.laneIndex));
         }
         return lanes[group.laneIndex];
     }
@@ -128,7 +126,7 @@ final class HandlerScheduler {
     private void completeBatch(Lane lane) {
         commitTimer.startBatch();
         WorkBatch batch = lane.batch;
-        batch.slowCodeHashes.forEach(lanePolicy::isolateCode);
+        lanePolicy.recordBatch(lane);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         int resultIndex = 0;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
@@ -174,10 +172,10 @@ final class HandlerScheduler {
             case TaskResult.Deferred _ -> {}
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);
-                lanePolicy.recordLongRun(group);
                 rollBack(group);
-                group.laneIndex = LanePolicy.getLongRunLane(group);
+                group.laneIndex = lanePolicy.selectLaneAfterPreemption(group, lane);
             }
+            case TaskResult.Evicted _ -> rollBack(group);
             case TaskResult.Failed failed -> handleFailure(lane, group, task, failed);
         }
         if (group.hasObservedWork()) {
@@ -223,9 +221,7 @@ final class HandlerScheduler {
             group.stepStartOffset = isEncodingFailure ? group.proposedOffset : group.executedOffset + precedingRunCount;
             group.stepEndOffset = Math.max(group.stepEndOffset, group.executedOffset + precedingRunCount + 1);
         }
-        if (!lane.wasBatchFast() && lanePolicy.isCodeIsolated(group)) {
-            lanePolicy.recordLongRun(group);
-        }
+        lanePolicy.recordFailure(group, lane);
         rollBack(group);
     }
 

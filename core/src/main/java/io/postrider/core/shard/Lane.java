@@ -53,6 +53,7 @@ final class Lane {
     private final IntArrayList pendingUnloads = new IntArrayList();
     private @Nullable HandlerWorker worker;
     private int slotCount;
+    private long loadedBytes;
     private int taskLimit = MAX_TASKS_PER_PRIORITY;
     private boolean running;
     private boolean fastBatch;
@@ -93,6 +94,7 @@ final class Lane {
 
     void load(Group group, GroupDefinition definition) {
         unload(group);
+        loadedBytes += group.briefcase == null ? 0 : group.briefcase.getByteCount();
         group.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
         batch.loads.add(new WorkBatch.Load(
                 group.slot, group.mailbox.name, definition, group.briefcase == null ? null : group.briefcase.read()));
@@ -157,12 +159,12 @@ final class Lane {
     /** Returns the number of groups removed from {@code queue}. */
     private int takeGroups(ArrayDeque<Group> queue) {
         int initialSize = queue.size();
-        int maxBytes = batch.records.getSize() + MAX_BYTES_PER_PRIORITY;
+        long maxBytes = loadedBytes + batch.records.getSize() + MAX_BYTES_PER_PRIORITY;
         int maxTaskCount = batch.getTaskCount() + taskLimit;
         int runCount = 0;
         while (!queue.isEmpty()
                 && runCount < MAX_RUNS_PER_PRIORITY
-                && batch.records.getSize() < maxBytes
+                && loadedBytes + batch.records.getSize() < maxBytes
                 && batch.getTaskCount() < maxTaskCount) {
             if ((initialSize - queue.size()) % Prefetcher.BATCH_SIZE == 0) {
                 prefetcher.prefetchForTasks(queue);

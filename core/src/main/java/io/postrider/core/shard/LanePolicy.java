@@ -2,40 +2,36 @@ package io.postrider.core.shard;
 
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
- * Chooses the lane of a group. All groups of isolated code use the slow lane, which preempts like the shared one. Only a
- * group whose own run was preempted uses a lane without preemption, where it may wait for the timeouts of others.
+ * Chooses the lane of a group. A group leaves the preemptive lanes only if its own run was preempted, so healthy groups do
+ * not wait for the timeouts of others with the same code. See docs/architecture.md.
  */
 final class LanePolicy {
     static final int SHARED_LANE = 0;
-    static final int SLOW_LANE = 1;
-    static final int LANE_COUNT = 5;
+    static final int LANE_COUNT = 6;
 
+    private static final int SLOW_LANE = 1;
+    private static final int SUSPECT_LANE = 2;
+    private static final int FIRST_LONG_RUN_LANE = 3;
+    private static final int FAULT_LANE = 5;
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
-    private static final int LONG_RUNS_TO_ISOLATE_CODE = 2;
-    private static final long LONG_RUN_WINDOW_MS = 250;
-    private static final long ISOLATION_MS = 2000;
 
-    private final Leadership leadership;
-    private final Map<String, CodeHistory> historyByCodeHash = new HashMap<>();
-
-    private record CodeHistory(int longRunCount, long expiryMs) {}
+    private final CodeIncidents slowRuns;
+    private final CodeIncidents preemptions;
+    private final CodeIncidents timeouts;
+    private final CodeIncidents lostWorkers;
 
     LanePolicy(Leadership leadership) {
-        this.leadership = leadership;
-    }
-
-    /** Groups with the same code share a lane, so one faulty definition does not occupy all of them. */
-    static int getLongRunLane(Group group) {
-        return SLOW_LANE + 1 + Math.floorMod(group.definition.codeHash().hashCode(), LANE_COUNT - SLOW_LANE - 1);
+        slowRuns = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 2000);
+        preemptions = new CodeIncidents(leadership::getMonotonicMs, 2, 250, 2000);
+        timeouts = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 60_000);
+        lostWorkers = new CodeIncidents(leadership::getMonotonicMs, 2, 5000, 10_000);
     }
 
     static boolean isPreemptive(int laneIndex) {
-        return laneIndex <= SLOW_LANE;
+        return laneIndex < FIRST_LONG_RUN_LANE;
     }
 
     static int getRunLimit(Group group) {
@@ -60,45 +56,57 @@ final class LanePolicy {
         }
     }
 
+    /** Records what the completed batch of {@code lane} shows about its code. */
+    void recordBatch(Lane lane) {
+        slowRuns.removeExpired();
+        preemptions.removeExpired();
+        timeouts.removeExpired();
+        lane.batch.slowCodeHashes.forEach(slowRuns::addIncident);
+        for (String codeHash : lane.batch.destructiveCodeHashes) {
+            timeouts.addIncident(codeHash);
+            if (isPreemptive(lane.index) || lostWorkers.isMarked(codeHash)) {
+                lostWorkers.addIncident(codeHash);
+            }
+        }
+    }
+
+    void recordFailure(Group group, Lane lane) {
+        if (!isPreemptive(lane.index) && lane.batch.runTimeMs >= group.definition.timeoutMs()) {
+            timeouts.addIncident(group.definition.codeHash());
+        }
+    }
+
+    /** Returns {@code laneIndex}, unless the history of the group's code requires a more isolated lane. */
+    int adjustLane(Group group, int laneIndex) {
+        if (slowRuns.isEmpty() && preemptions.isEmpty() && timeouts.isEmpty()) {
+            return laneIndex;
+        }
+        String codeHash = group.definition.codeHash();
+        if ((timeouts.isMarked(codeHash) && !isPreemptive(laneIndex)) || lostWorkers.isMarked(codeHash)) {
+            return FAULT_LANE;
+        }
+        return Math.max(
+                laneIndex,
+                preemptions.isMarked(codeHash) ? SUSPECT_LANE : slowRuns.isMarked(codeHash) ? SLOW_LANE : SHARED_LANE);
+    }
+
     int selectLaneAfterCommit(Group group, Lane lane) {
         if (group.runLimit == MIN_RUN_LIMIT) {
             return Math.max(lane.index, SLOW_LANE);
         }
-        if (lane.index == SHARED_LANE || !lane.wasBatchFast()) {
-            return lane.index;
-        }
-        return isCodeIsolated(group) ? SLOW_LANE : SHARED_LANE;
+        return lane.index == SHARED_LANE || !lane.wasBatchFast() ? lane.index : adjustLane(group, SHARED_LANE);
     }
 
-    /** Several long runs in quick succession isolate the code, or each of its groups would stall the shared lane once. */
-    void recordLongRun(Group group) {
-        addLongRuns(group.definition.codeHash(), 1);
-    }
-
-    void isolateCode(String codeHash) {
-        addLongRuns(codeHash, LONG_RUNS_TO_ISOLATE_CODE);
-    }
-
-    private void addLongRuns(String codeHash, int runCount) {
-        long nowMs = leadership.getMonotonicMs();
-        historyByCodeHash.values().removeIf(history -> history.expiryMs() <= nowMs);
-        CodeHistory history = historyByCodeHash.get(codeHash);
-        int count = runCount + (history == null ? 0 : Math.min(history.longRunCount(), LONG_RUNS_TO_ISOLATE_CODE));
-        historyByCodeHash.put(
-                codeHash,
-                new CodeHistory(
-                        count, nowMs + (count >= LONG_RUNS_TO_ISOLATE_CODE ? ISOLATION_MS : LONG_RUN_WINDOW_MS)));
-    }
-
-    boolean isCodeIsolated(Group group) {
-        if (historyByCodeHash.isEmpty()) {
-            return false;
-        }
-        CodeHistory history = historyByCodeHash.get(group.definition.codeHash());
-        if (history != null && history.expiryMs() <= leadership.getMonotonicMs()) {
-            historyByCodeHash.remove(group.definition.codeHash());
-            return false;
-        }
-        return history != null && history.longRunCount() >= LONG_RUNS_TO_ISOLATE_CODE;
+    /** A first preemption may be an accident, and a long-run lane has to start a process, so the run gets a second try. */
+    int selectLaneAfterPreemption(Group group, Lane lane) {
+        String codeHash = group.definition.codeHash();
+        preemptions.addIncident(codeHash);
+        boolean getsSecondTry =
+                lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
+        return adjustLane(
+                group,
+                getsSecondTry
+                        ? SLOW_LANE
+                        : FIRST_LONG_RUN_LANE + Math.floorMod(codeHash.hashCode(), FAULT_LANE - FIRST_LONG_RUN_LANE));
     }
 }
