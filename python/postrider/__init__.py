@@ -4,6 +4,17 @@ from .client import Client, connect
 from .errors import PostriderError
 from .sender import Sender
 from .subscription import Message, Subscription
-from .values import JsDate, JsMap, JsSet
+from .values import JsDate, JsMap, JsSet, JsValue
 
-__all__ = ["Client", "JsDate", "JsMap", "JsSet", "Message", "PostriderError", "Sender", "Subscription", "connect"]
+__all__ = [
+    "Client",
+    "JsDate",
+    "JsMap",
+    "JsSet",
+    "JsValue",
+    "Message",
+    "PostriderError",
+    "Sender",
+    "Subscription",
+    "connect",
+]

@@ -32,6 +32,18 @@ class JsDate:
     iso_text: str
 
 
+@dataclass
+class JsValue:
+    """A typed array, an Error or a cyclic reference in its JSON form, such as `JsValue("$Float64Array", [0.5])`."""
+
+    type_key: str
+    content: Any
+
+
+_ELEMENT_TYPES = "Int8 Uint8 Uint8Clamped Int16 Uint16 Int32 Uint32 Float16 Float32 Float64 BigInt64 BigUint64".split()
+_JS_VALUE_KEYS = {"$error", "$ArrayBuffer", "$DataView", *(f"${name}Array" for name in _ELEMENT_TYPES)}
+
+
 def _decode_date(text: str) -> datetime | JsDate:
     try:
         return datetime.fromisoformat(text.replace("Z", "+00:00"))
@@ -57,7 +69,7 @@ def _convert_to_builtin(value: Any) -> Any:
         return value.value
     if isinstance(value, Decimal):
         return int(value) if value.is_finite() and value == value.to_integral_value() else float(value)
-    if is_dataclass(value) and not isinstance(value, (type, JsDate, JsMap, JsSet)):
+    if is_dataclass(value) and not isinstance(value, (type, JsDate, JsMap, JsSet, JsValue)):
         return {field.name: getattr(value, field.name) for field in fields(value)}
     # For numpy's dates and durations, tolist drops the time zone or the unit.
     if getattr(getattr(value, "dtype", None), "kind", None) in tuple("biufSUO"):
@@ -88,12 +100,15 @@ def decode_value(value: Any) -> Any:
     members = cast(dict[str, Any], value)
     if _has_type_key(members):
         [(key, content)] = members.items()
-        return _DECODERS[key](content)
+        return _DECODERS[key](content) if key in _DECODERS else JsValue(key, decode_value(content))
     return _DECODERS["$object"](members)
 
 
 def _has_type_key(members: dict[str, Any]) -> bool:
-    return len(members) == 1 and next(iter(members)) in _DECODERS
+    if len(members) != 1:
+        return False
+    [(key, content)] = members.items()
+    return key in _DECODERS or key in _JS_VALUE_KEYS or (key == "$ref" and type(content) is int)
 
 
 def _add_type_keys(value: Any) -> Any:
@@ -114,6 +129,8 @@ def _add_type_keys(value: Any) -> Any:
         return {"$set": _add_type_keys(value.elements)}
     if isinstance(value, JsMap):
         return {"$map": _add_type_keys(value.entries)}
+    if isinstance(value, JsValue):
+        return {value.type_key: _add_type_keys(value.content)}
     if isinstance(value, JsDate):
         return {"$date": value.iso_text}
     if isinstance(value, int) and value.bit_length() > 53:

@@ -12,7 +12,7 @@ from importlib import import_module
 from importlib.util import find_spec
 from typing import Any
 
-from postrider import Client, JsDate, JsMap, JsSet, connect
+from postrider import Client, JsDate, JsMap, JsSet, JsValue, connect
 from postrider.values import decode_value, encode_value
 
 SAMPLE_VALUES: list[Any] = [
@@ -21,6 +21,10 @@ SAMPLE_VALUES: list[Any] = [
     b"\x00\xff",
     datetime(2027, 1, 2, 3, 4, 5, 6000, timezone.utc),
     JsMap([(1, JsSet([b"a", [2]])), (True, None)]),
+    JsSet([{"celsius": 90}, {"celsius": 90}]),
+    JsMap([([1], "a"), ([1], "b")]),
+    JsValue("$Float64Array", [0.5, math.inf]),
+    [{"$error": "text"}, {"$ref": 0}, {"$ref": "#/a"}],
     JsDate("+57000-01-01T00:00:00Z"),
     -(10**5000),
     {"$bytes": "plain text"},
