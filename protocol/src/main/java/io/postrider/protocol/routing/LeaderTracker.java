@@ -8,9 +8,13 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,9 +26,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The preferred leader is assumed at first. A search pings the voters in rounds until one says that it leads. A
  * silent leader stays the leader during a search, so a slow one costs only pings.
+ *
+ * <p>A leader that other nodes reach, but this caller does not, is called through one of them. See journal/lost-links.md.
  */
 final class LeaderTracker {
-    static final int SILENCE_TIMEOUT_MS = 250;
+    private static final int MIN_LEADER_PING_TIMEOUT_MS = 40;
+    private static final int MAX_LEADER_PING_TIMEOUT_MS = 250;
+    private static final int MIN_RELAY_DELAY_MS = 250;
+    private static final int MAX_RELAY_DELAY_MS = 8000;
+    private static final int RELAY_DELAY_RESET_MS = 30_000;
+    private static final int REMOTE_RELAY_DELAY_MS = 1000;
+    private static final int REMOTE_RELAY_COUNT = 2;
     private static final int MIN_PING_TIMEOUT_MS = 500;
     private static final int MAX_PING_TIMEOUT_MS = 10_000;
     private static final int PING_TIMEOUT_DIVISOR = 4;
@@ -43,16 +55,24 @@ final class LeaderTracker {
     private final Listener listener;
     private @Nullable Membership membership;
     private @Nullable NodeInfo leader;
+    private @Nullable NodeInfo relay;
     private @Nullable Search search;
     private boolean confirmed;
     private long confirmedAtNs;
     private long lastSearchAtNs;
+    private long relayChosenAtNs;
+    private long directPingAtNs;
+    private long relayDelayMs = MIN_RELAY_DELAY_MS;
+    private long leaderPingTimeoutMs = MIN_LEADER_PING_TIMEOUT_MS;
 
     interface Listener {
         void onLeaderFound();
 
         /** Called at growing intervals while no leader responds. */
         void onOutage();
+
+        /** Returns how long a slow link may take for the oldest open request, behind which a direct ping waits. */
+        long estimateTransmissionMs();
     }
 
     LeaderTracker(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, Listener listener) {
@@ -62,6 +82,8 @@ final class LeaderTracker {
         this.topology = topology;
         this.listener = listener;
         lastSearchAtNs = loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(MIN_ROUND_INTERVAL_MS);
+        relayChosenAtNs = lastSearchAtNs;
+        directPingAtNs = lastSearchAtNs;
         Topology.ShardEntry entry = topology.getSnapshot().getShard(shardId);
         if (entry != null) {
             for (NodeInfo voter : entry.membership().voters()) {
@@ -74,8 +96,17 @@ final class LeaderTracker {
 
     /** Returns the assumed leader. */
     @Nullable
-    NodeInfo getLeader() {
-        return leader;
+    Peer getLeaderPeer() {
+        return leader == null ? null : getPeer(new Path(leader, relay));
+    }
+
+    boolean hasLeader() {
+        return leader != null;
+    }
+
+    /** Returns the time since the leader's last response, or the maximum if it has given none. */
+    long getSilenceMs() {
+        return confirmed ? getElapsedMs(confirmedAtNs) : Long.MAX_VALUE;
     }
 
     /** Returns the leader if it responded within {@code maxAgeMs} and has not come under suspicion since. */
@@ -96,7 +127,47 @@ final class LeaderTracker {
             confirmed = true;
             confirmedAtNs = loop.getNanoTime();
             stopSearch();
+            if (relay != null && getElapsedMs(directPingAtNs) >= MAX_ROUND_INTERVAL_MS) {
+                pingDirectly(leader);
+            }
         }
+    }
+
+    private void pingDirectly(NodeInfo node) {
+        directPingAtNs = loop.getNanoTime();
+        caller.callNode(node, shardId, new ClusterRequest.Ping(), MAX_ROUND_INTERVAL_MS, response -> {
+            if (response instanceof Response.Done && relay != null && node.equals(leader)) {
+                adoptPath(new Path(node, null));
+            }
+        });
+    }
+
+    private void adoptPath(Path path) {
+        if (path.relay() != null && !path.relay().equals(relay)) {
+            // Each change of path sends the open calls again, which must stay rare on a link that is only slow.
+            relayDelayMs = Math.min(MAX_RELAY_DELAY_MS, 2 * getRelayDelayMs());
+            relayChosenAtNs = loop.getNanoTime();
+        }
+        leader = path.node();
+        relay = path.relay();
+        recordResponse(path.node().id());
+        listener.onLeaderFound();
+    }
+
+    private long getRelayDelayMs() {
+        return getElapsedMs(relayChosenAtNs) > RELAY_DELAY_RESET_MS ? MIN_RELAY_DELAY_MS : relayDelayMs;
+    }
+
+    private Peer getPeer(Path path) {
+        return path.relay() == null
+                ? caller.getPeer(path.node(), shardId)
+                : new RelayPeer(
+                        caller.getPeer(path.relay(), shardId), path.node().id(), shardId);
+    }
+
+    /** A fast response shows that the last ping met a pause, and not a long link. */
+    void recordResponseTime(long responseTimeMs) {
+        leaderPingTimeoutMs = Math.clamp(2 * responseTimeMs, MIN_LEADER_PING_TIMEOUT_MS, leaderPingTimeoutMs);
     }
 
     void recordNotLeader(long nodeId, Response.NotLeader response) {
@@ -167,23 +238,27 @@ final class LeaderTracker {
         return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - sinceNs);
     }
 
+    private record Path(NodeInfo node, @Nullable NodeInfo relay) {}
+
     private record Ping(RpcCaller.Exchange exchange, Peer peer, long sentAtNs) {}
 
     private final class Search implements Cancellable {
         private final long startedAtNs = loop.getNanoTime();
-        private final Map<NodeInfo, Ping> pings = new LinkedHashMap<>();
+        private final Map<Path, Ping> pings = new LinkedHashMap<>();
         private Cancellable timer = Cancellable.NONE;
         private long nextOutageReportMs = FIRST_OUTAGE_REPORT_MS;
+        private long nextRemoteRelayMs = REMOTE_RELAY_DELAY_MS;
         private int roundCount;
         private boolean leaderOnly;
         private boolean refreshing;
+        private boolean hasVoterResponded;
 
         void runRound() {
             lastSearchAtNs = loop.getNanoTime();
             leaderOnly = roundCount++ == 0 && leader != null;
             if (leaderOnly) {
-                pingNode(Objects.requireNonNull(leader));
-                scheduleRound(SILENCE_TIMEOUT_MS);
+                pingPath(new Path(Objects.requireNonNull(leader), relay));
+                timer = loop.schedule(leaderPingTimeoutMs, TimeUnit.MILLISECONDS, this::runRound);
                 return;
             }
             Set<NodeInfo> voters = getVoters();
@@ -195,6 +270,10 @@ final class LeaderTracker {
             } else {
                 scheduleRound(
                         Math.clamp(elapsedMs / ROUND_INTERVAL_DIVISOR, MIN_ROUND_INTERVAL_MS, MAX_ROUND_INTERVAL_MS));
+            }
+            if (elapsedMs >= nextRemoteRelayMs && isRelayDue()) {
+                nextRemoteRelayMs = elapsedMs + Math.min(elapsedMs, MAX_OUTAGE_REPORT_INTERVAL_MS);
+                pingThroughOtherSites(voters);
             }
             if (elapsedMs >= nextOutageReportMs) {
                 nextOutageReportMs = elapsedMs + Math.min(elapsedMs, MAX_OUTAGE_REPORT_INTERVAL_MS);
@@ -219,8 +298,34 @@ final class LeaderTracker {
             }
         }
 
+        private boolean isRelayDue() {
+            return getElapsedMs(startedAtNs) >= getRelayDelayMs() + listener.estimateTransmissionMs();
+        }
+
+        /** If no voter responds, the link to their site may be lost. */
+        private void pingThroughOtherSites(Set<NodeInfo> voters) {
+            if (hasVoterResponded) {
+                hasVoterResponded = false;
+                return;
+            }
+            List<Topology.NodeEntry> nodes =
+                    new ArrayList<>(topology.getSnapshot().getNodes());
+            Collections.shuffle(nodes, loop.getRandom());
+            Set<String> sites = new HashSet<>();
+            voters.forEach(voter -> sites.add(voter.site()));
+            nodes.stream()
+                    .filter(node -> node.state() == Topology.NodeState.ACTIVE
+                            && sites.add(node.info().site()))
+                    .limit(REMOTE_RELAY_COUNT)
+                    .forEach(node -> voters.forEach(voter -> pingPath(new Path(voter, node.info()))));
+        }
+
         private void pingNode(NodeInfo node) {
-            Ping previous = pings.get(node);
+            pingPath(new Path(node, null));
+        }
+
+        private void pingPath(Path path) {
+            Ping previous = pings.get(path);
             // A silent node may be overloaded, and would stay so if thousands of callers kept their ping rate.
             long timeoutMs = Math.clamp(
                     getElapsedMs(startedAtNs) / PING_TIMEOUT_DIVISOR, MIN_PING_TIMEOUT_MS, MAX_PING_TIMEOUT_MS);
@@ -230,27 +335,37 @@ final class LeaderTracker {
             RpcCaller.Exchange exchange = previous != null
                     ? previous.exchange()
                     : caller.openExchange(
-                            shardId, new ClusterRequest.Ping(), (_, response) -> onResponse(node, response));
-            Peer peer = caller.getPeer(node, shardId);
-            pings.put(node, new Ping(exchange, peer, loop.getNanoTime()));
+                            shardId, new ClusterRequest.Ping(), (response, _) -> onResponse(path, response));
+            Peer peer = getPeer(path);
+            pings.put(path, new Ping(exchange, peer, loop.getNanoTime()));
             exchange.sendTo(peer);
         }
 
-        private void onResponse(NodeInfo node, Response response) {
-            Objects.requireNonNull(pings.remove(node)).exchange().close();
+        private void onResponse(Path path, Response response) {
+            Ping ping = Objects.requireNonNull(pings.remove(path));
+            ping.exchange().close();
             if (response instanceof Response.NotLeader notLeader) {
-                recordNotLeader(node.id(), notLeader);
+                hasVoterResponded |= path.relay() == null;
+                recordNotLeader(path.node().id(), notLeader);
+                if (search == this
+                        && path.relay() == null
+                        && notLeader.leaderId() != path.node().id()
+                        && isRelayDue()) {
+                    getVoters().stream()
+                            .filter(voter -> voter.id() == notLeader.leaderId())
+                            .forEach(voter -> pingPath(new Path(voter, path.node())));
+                }
             } else if (response instanceof Response.Done) {
-                leader = node;
-                recordResponse(node.id());
-                listener.onLeaderFound();
+                leaderPingTimeoutMs = Math.clamp(
+                        2 * getElapsedMs(ping.sentAtNs()), MIN_LEADER_PING_TIMEOUT_MS, MAX_LEADER_PING_TIMEOUT_MS);
+                adoptPath(path);
             }
         }
 
         void closePings(Peer peer) {
             for (Iterator<Ping> iterator = pings.values().iterator(); iterator.hasNext(); ) {
                 Ping ping = iterator.next();
-                if (ping.peer() == peer) {
+                if (RelayPeer.getFirstHop(ping.peer()) == peer) {
                     ping.exchange().close();
                     iterator.remove();
                 }

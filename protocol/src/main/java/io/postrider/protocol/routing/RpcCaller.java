@@ -3,6 +3,7 @@ package io.postrider.protocol.routing;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -18,8 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Matches responses to requests. */
 final class RpcCaller {
@@ -42,8 +43,8 @@ final class RpcCaller {
         network.addDisconnectListener(this::onDisconnect);
     }
 
-    /** Encodes {@code request}. The receiver gets every response, duplicates included, until the exchange is closed. */
-    Exchange openExchange(int shardId, Request request, BiConsumer<Peer, Response> receiver) {
+    /** Encodes {@code request}. The receiver gets every response with its node's id, duplicates included, until the exchange is closed. */
+    Exchange openExchange(int shardId, Request request, ObjLongConsumer<Response> receiver) {
         long callId = nextCallId++;
         Slice frame = RequestFrame.CODEC.encode(new RequestFrame(callId, shardId, request));
         Exchange exchange = new Exchange(callId, frame, receiver);
@@ -73,9 +74,14 @@ final class RpcCaller {
 
     private void onFrame(Peer sender, Slice bytes) {
         ResponseFrame frame = ResponseFrame.CODEC.decode(bytes);
+        long nodeId = sender.getNodeId();
+        if (frame.response() instanceof ClusterResponse.Relayed relayed) {
+            nodeId = relayed.nodeId();
+            frame = ResponseFrame.CODEC.decode(relayed.frame());
+        }
         Exchange exchange = exchanges.get(frame.callId());
         if (exchange != null) {
-            exchange.receiver.accept(sender, frame.response());
+            exchange.receiver.accept(frame.response(), nodeId);
         }
     }
 
@@ -91,9 +97,9 @@ final class RpcCaller {
     final class Exchange {
         private final long callId;
         private final Slice frame;
-        private final BiConsumer<Peer, Response> receiver;
+        private final ObjLongConsumer<Response> receiver;
 
-        private Exchange(long callId, Slice frame, BiConsumer<Peer, Response> receiver) {
+        private Exchange(long callId, Slice frame, ObjLongConsumer<Response> receiver) {
             this.callId = callId;
             this.frame = frame;
             this.receiver = receiver;
@@ -125,7 +131,7 @@ final class RpcCaller {
             this.timeoutMs = timeoutMs;
             this.callback = callback;
             peer = getPeer(node, shardId);
-            exchange = openExchange(shardId, request, (_, response) -> finishCall(response));
+            exchange = openExchange(shardId, request, (response, _) -> finishCall(response));
         }
 
         void transmitRequest(long remainingMs) {

@@ -1,6 +1,5 @@
 package io.postrider.protocol.routing;
 
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -21,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * lost without either sign is sent again after a timeout that grows with its size, and only to a responsive leader.
  */
 final class ShardRoute implements LeaderTracker.Listener {
-    private static final int CHECK_INTERVAL_MS = LeaderTracker.SILENCE_TIMEOUT_MS / 2;
+    private static final int MIN_SILENCE_TIMEOUT_MS = 100;
+    private static final int MAX_SILENCE_TIMEOUT_MS = 250;
+    private static final int MAX_TRANSMISSION_MS = 4000;
     private static final int RETRANSMIT_TIMEOUT_MS = 1500;
     private static final int RETRANSMIT_BYTES_PER_MS = 64;
     private static final int MAX_RETRANSMIT_TIMEOUT_MS = 15_000;
@@ -37,13 +38,16 @@ final class ShardRoute implements LeaderTracker.Listener {
     private final CoalescedTask delayedTransmission;
     private @Nullable Peer leaderPeer;
 
+    /** Twice a decaying maximum of the response time, so that a slow shard or a long poll causes few pings. */
+    private long silenceTimeoutMs = MAX_SILENCE_TIMEOUT_MS;
+
     ShardRoute(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, IntConsumer outageListener) {
         this.shardId = shardId;
         this.loop = loop;
         this.caller = caller;
         this.outageListener = outageListener;
         tracker = new LeaderTracker(shardId, loop, caller, topology, this);
-        check = CoalescedTask.createDelayed(loop, CHECK_INTERVAL_MS, this::checkCalls);
+        check = new CoalescedTask(this::scheduleCheck, this::checkCalls);
         delayedTransmission = CoalescedTask.createDelayed(loop, 2, this::transmitUnsentCalls);
     }
 
@@ -69,7 +73,7 @@ final class ShardRoute implements LeaderTracker.Listener {
 
     void onDisconnect(Peer peer) {
         tracker.recordDisconnect(peer);
-        if (peer != leaderPeer) {
+        if (leaderPeer == null || RelayPeer.getFirstHop(leaderPeer) != peer) {
             return;
         }
         if (calls.isEmpty()) {
@@ -83,15 +87,27 @@ final class ShardRoute implements LeaderTracker.Listener {
 
     @Override
     public void onLeaderFound() {
-        leaderPeer = caller.getPeer(Objects.requireNonNull(tracker.getLeader()), shardId);
+        Peer peer = Objects.requireNonNull(tracker.getLeaderPeer());
+        if (peer.equals(leaderPeer)) {
+            updateSilenceTimeout(silenceTimeoutMs);
+        }
+        leaderPeer = peer;
         unsentCalls.clear();
         for (Call call : calls) {
-            if (call.receiver != leaderPeer) {
+            if (!peer.equals(call.receiver)) {
                 call.receiver = null;
                 unsentCalls.add(call);
             }
         }
+        retransmitLostCalls();
         transmitUnsentCalls();
+    }
+
+    @Override
+    public long estimateTransmissionMs() {
+        return calls.isEmpty()
+                ? 0
+                : Math.min(MAX_TRANSMISSION_MS, calls.getFirst().exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS);
     }
 
     @Override
@@ -103,13 +119,12 @@ final class ShardRoute implements LeaderTracker.Listener {
         if (unsentCalls.isEmpty()) {
             return;
         }
-        NodeInfo leader = tracker.getLeader();
-        if (leader == null) {
+        if (!tracker.hasLeader()) {
             tracker.startSearch();
             return;
         }
         if (leaderPeer == null) {
-            leaderPeer = caller.getPeer(leader, shardId);
+            leaderPeer = Objects.requireNonNull(tracker.getLeaderPeer());
         }
         while (!unsentCalls.isEmpty() && leaderPeer.isWritable()) {
             unsentCalls.removeFirst().transmitTo(leaderPeer);
@@ -119,22 +134,42 @@ final class ShardRoute implements LeaderTracker.Listener {
         }
     }
 
+    private void updateSilenceTimeout(long responseTimeMs) {
+        silenceTimeoutMs = Math.clamp(
+                Math.max(2 * responseTimeMs, silenceTimeoutMs * 3 / 4), MIN_SILENCE_TIMEOUT_MS, MAX_SILENCE_TIMEOUT_MS);
+    }
+
+    /** Returns for how long a call has been open without any response from the leader. */
+    private long getSilenceMs() {
+        return calls.isEmpty()
+                ? 0
+                : Math.min(tracker.getSilenceMs(), calls.getFirst().getAgeMs());
+    }
+
+    private void scheduleCheck(Runnable task) {
+        long remainingMs = silenceTimeoutMs - getSilenceMs();
+        loop.schedule(remainingMs > 0 ? remainingMs : silenceTimeoutMs, TimeUnit.MILLISECONDS, task);
+    }
+
     private void checkCalls() {
         if (calls.isEmpty()) {
             return;
         }
         check.request();
-        long nowNs = loop.getNanoTime();
-        if (tracker.getConfirmedLeader(LeaderTracker.SILENCE_TIMEOUT_MS) != null) {
-            for (Call call : calls) {
-                if (call.receiver != null && nowNs - call.retransmitAtNs >= 0 && call.receiver.isWritable()) {
-                    call.timeoutCount++;
-                    call.transmitTo(call.receiver);
-                }
-            }
-        } else if (TimeUnit.NANOSECONDS.toMillis(nowNs - calls.getFirst().startedAtNs)
-                >= LeaderTracker.SILENCE_TIMEOUT_MS) {
+        if (getSilenceMs() >= silenceTimeoutMs) {
             tracker.startSearch();
+        } else if (tracker.getConfirmedLeader(silenceTimeoutMs) != null) {
+            retransmitLostCalls();
+        }
+    }
+
+    private void retransmitLostCalls() {
+        long nowNs = loop.getNanoTime();
+        for (Call call : calls) {
+            if (call.receiver != null && nowNs - call.retransmitAtNs >= 0 && call.receiver.isWritable()) {
+                call.timeoutCount++;
+                call.transmitTo(call.receiver);
+            }
         }
     }
 
@@ -156,6 +191,10 @@ final class ShardRoute implements LeaderTracker.Listener {
             exchange = caller.openExchange(shardId, request, this::onResponse);
         }
 
+        long getAgeMs() {
+            return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs);
+        }
+
         void transmitTo(Peer peer) {
             long timeoutMs =
                     (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L);
@@ -166,16 +205,19 @@ final class ShardRoute implements LeaderTracker.Listener {
             exchange.sendTo(peer);
         }
 
-        private void onResponse(Peer sender, Response response) {
-            boolean isFromReceiver = receiver != null && receiver.getNodeId() == sender.getNodeId();
+        private void onResponse(Response response, long nodeId) {
+            boolean isFromReceiver = receiver != null && receiver.getNodeId() == nodeId;
 
             if (!(response instanceof Response.NotLeader notLeader)) {
-                tracker.recordResponse(sender.getNodeId());
+                long responseTimeMs = getAgeMs();
+                updateSilenceTimeout(responseTimeMs);
+                tracker.recordResponseTime(responseTimeMs);
+                tracker.recordResponse(nodeId);
                 cancel();
                 callback.accept(response);
             } else if (isFromReceiver) {
                 receiver = null;
-                tracker.recordNotLeader(sender.getNodeId(), notLeader);
+                tracker.recordNotLeader(nodeId, notLeader);
                 tracker.startSearch();
             }
         }
