@@ -267,7 +267,7 @@ interface GroupDefinition {
   onTimer?(name: string, ctx: HandlerContext): void;
   /** Runs after a move. */
   onArrival?(ctx: HandlerContext): void;
-  /** Runs after the owner changed without a move, before overdue timers. */
+  /** Runs after the owner restarted or changed without a move, before overdue timers. */
   onFailover?(ctx: HandlerContext): void;
   /** Runs once, at detach or delete. */
   onDetach?(ctx: HandlerContext): void;

@@ -5,7 +5,7 @@ import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.nio.charset.StandardCharsets;
 
-/** The header of a stored event. For an expiration, the name is the timer's and the sequence is its generation. */
+/** The header of a stored event. For a tick, the kind is {@code TIMER} and the sequence is its time. */
 public record Event(Handler kind, long acceptedAtMs, long sequence, String name) {
     static Event parse(byte[] record) {
         int kindAndNameLength = LittleEndian.getInt(record, EventRecord.KIND);

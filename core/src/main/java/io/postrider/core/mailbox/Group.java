@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -37,7 +39,7 @@ public final class Group extends GroupExecution {
     private List<Replacement> replacements = List.of();
     private long detachOffset = NEVER;
     private long stopOffset;
-    private @Nullable TimerTable timers;
+    private @Nullable Map<String, Timer> timers;
 
     /** New code that takes over at {@code offset}. */
     public record Replacement(long offset, GroupDefinition definition) {}
@@ -134,29 +136,18 @@ public final class Group extends GroupExecution {
     }
 
     public Collection<Timer> getTimers() {
-        return timers == null ? List.of() : timers.getAll();
-    }
+        return timers == null ? List.of() : timers.values();
+}
 
-    /** Returns the timers whose expiration is not yet in the inbox, earliest first. */
-    public Collection<Timer> getPendingTimers() {
-        return timers == null ? List.of() : timers.getPending();
-    }
+public @Nullable Timer findTimer(String name) {
+return timers == null ? null : timers.get(name);
+}
 
-    public boolean hasTimer(String name) {
-        return timers != null && timers.find(name) != null;
-    }
-
-    /** Returns the timer unless it has been cancelled or set again since {@code generation}. */
-    public @Nullable Timer findTimer(String name, long generation) {
-        Timer timer = timers == null ? null : timers.find(name);
-        return timer != null && timer.generation() == generation ? timer : null;
-    }
-
-    public void putTimer(Timer timer) {
-        if (timers == null) {
-            timers = new TimerTable();
-        }
-        timers.put(timer);
+public void putTimer(Timer timer) {
+if (timers == null) {
+timers = new TreeMap<>();
+}
+timers.put(timer.name(), timer);
     }
 
     public void removeTimer(String name) {

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import org.jspecify.annotations.Nullable;
 /**
  * The part of a group that only the leader's scheduler uses. It is not replicated.
  *
@@ -25,8 +26,8 @@ public abstract class GroupExecution {
     public long proposedOffset;
     /** The version once all proposed commits have applied. */
     public long proposedVersion;
-    /** An estimate of the timer count once all proposed commits have applied. */
-    public int proposedTimerCount;
+    /** Null until the group has a timer. */
+public @Nullable LiveTimers liveTimers;
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
@@ -45,17 +46,28 @@ public abstract class GroupExecution {
     /** When the timers are next examined. */
     public long timerWakeMs = Long.MAX_VALUE;
 
-    /** Forgets the scheduler of an earlier term. */
+    public int timerBucketIndex;
+
+/** While a move waits for this group, it starts no slow run once it has proposed this offset. */
+public long departureOffset = Long.MAX_VALUE;
+
+/** Forgets the scheduler of an earlier term. */
     public void clearExecution() {
         laneIndex = 0;
         slot = NONE;
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;
         awaitsHeapSpace = false;
+liveTimers = null;
+departureOffset = Long.MAX_VALUE;
         timerWakeMs = Long.MAX_VALUE;
     }
 
-    public boolean hasUncommittedRuns() {
+    public int getLiveTimerCount() {
+return liveTimers == null ? 0 : liveTimers.getCount();
+}
+
+public boolean hasUncommittedRuns() {
         return executedOffset != proposedOffset;
     }
 }

@@ -32,6 +32,16 @@ public final class Mailbox extends MailboxHotFields {
     public int lastChannelId;
     public int lastGroupId;
     public long lastTimerGeneration;
+
+/** The mailbox's clock minus its shard's. Between two shards it is the clock itself, which then stands still. */
+public long clockOffsetMs;
+
+/** Lets senders follow the last moves before timers expire. */
+public @Nullable TimerHold moveHold;
+
+/** Replaces {@link #moveHold} once the leader has refused messages. Not replicated. */
+public @Nullable TimerHold refusalHold;
+
     public @Nullable String controller;
     /** The {@link SpecHash} of the creation, or 0 if it is unknown. */
     public long specHash;

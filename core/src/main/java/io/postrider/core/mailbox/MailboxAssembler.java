@@ -57,7 +57,9 @@ public final class MailboxAssembler {
         mailbox.lastChannelId = header.lastChannelId();
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
-        mailbox.deleting = header.deleting();
+        mailbox.clockOffsetMs = header.clockOffsetMs();
+mailbox.moveHold = header.moveHold();
+mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();
         mailbox.hasCheckedDeletion = header.hasCheckedDeletion();

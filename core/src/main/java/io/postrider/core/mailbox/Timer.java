@@ -1,10 +1,11 @@
 package io.postrider.core.mailbox;
 
 /**
- * A durable timer of a group.
+ * A committed timer of a group.
  *
+ * @param dueMs a time on the mailbox's clock
  * @param repeatMs the period, or 0 for a single expiration
- * @param generation unique within the mailbox; an expiration with another generation has been superseded
- * @param queued whether the expiration is already in the inbox
+ * @param generation only in entries of format 1: identifies the expiration
+ * @param queued only in entries of format 1: whether the expiration is in the inbox
  */
 public record Timer(String name, long dueMs, long repeatMs, long generation, boolean queued) {}

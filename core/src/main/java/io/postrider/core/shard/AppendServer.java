@@ -48,7 +48,7 @@ final class AppendServer {
     private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
     private long queuedBytes;
 
-    private record Batch(Slice runs, Consumer<Response> responder) {}
+    private record Batch(Slice runs, Consumer<Response> responder, long arrivalMs) {}
 
     AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
@@ -70,9 +70,9 @@ final class AppendServer {
 
     private void enqueueBatch(Slice runs, Role role, Consumer<Response> responder) {
         if (queuedBytes > MAX_QUEUED_BYTES) {
-            proposeExcept(new Batch(runs, responder), _ -> Reason.THROTTLED);
+            proposeExcept(new Batch(runs, responder, leadership.clock.getNowMs()), _ -> Reason.THROTTLED);
         } else {
-            (role == Role.NODE ? outboxBatches : clientBatches).add(new Batch(runs, responder));
+            (role == Role.NODE ? outboxBatches : clientBatches).add(new Batch(runs, responder, leadership.clock.getNowMs()));
             queuedBytes += runs.length();
             admitBatches();
         }
@@ -119,8 +119,13 @@ final class AppendServer {
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
             admission.request();
-        }
-    }
+}
+leadership.clock.setOldestQueuedMs(Math.min(getFirstArrivalMs(outboxBatches), getFirstArrivalMs(clientBatches)));
+}
+
+private static long getFirstArrivalMs(ArrayDeque<Batch> batches) {
+return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().arrivalMs();
+}
 
     /**
      * A lagging follower narrows the window. That slows a quorum which competes with it for a disk or cores, before it has to
@@ -175,7 +180,8 @@ final class AppendServer {
             } else if (mailbox == null) {
                 refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {
-                // Applied state is committed, so this acknowledges a retransmission of saved messages.
+                leadership.state.listener.onMessagesRefused(mailbox);
+// Applied state is committed, so this acknowledges a retransmission of saved messages.
                 Channel channel =
                         mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
                 refusals.add(new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));

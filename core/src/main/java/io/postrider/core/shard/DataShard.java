@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import java.util.concurrent.TimeUnit;
 import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
@@ -34,6 +35,8 @@ public final class DataShard implements ShardService {
     private @Nullable ReplicatedLog log;
     private @Nullable ShardLeader leader;
     private long checkpointIndex;
+private long lastAppliedNs;
+private boolean hasLed;
 
     public DataShard(ShardContext context) {
         this.context = context;
@@ -52,6 +55,10 @@ public final class DataShard implements ShardService {
                 ? attached
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of());
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
+lastAppliedNs = context.loop().getNanoTime();
+if (leader != null) {
+leader.onEntryApplied();
+}
         if (proposal.entry().isCheckpoint()) {
             checkpointIndex = index;
         }
@@ -64,8 +71,10 @@ public final class DataShard implements ShardService {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        leader = new ShardLeader(new Leadership(context, state, Objects.requireNonNull(log), term, counters));
+        long idleMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - lastAppliedNs);
+leader = new ShardLeader(new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs), !hasLed);
         state.listener = leader;
+hasLed = true;
     }
 
     @Override
@@ -109,6 +118,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public SnapshotSink beginRestore() {
+lastAppliedNs = context.loop().getNanoTime();
         state.store.clear();
         state = new ShardState(context.shardId(), state.store);
         applier = new CommandApplier(state);

@@ -46,8 +46,8 @@ final class EntryBuffer {
 
     /** A log entry with the receivers of its commands' responses. */
     record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {
-        Proposal withTime(long timeMs) {
-            return new Proposal(new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint()), callbacks);
+        Proposal withTime(long timeMs, long clockMs) {
+            return new Proposal(new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint(), clockMs), callbacks);
         }
     }
 
@@ -69,7 +69,7 @@ final class EntryBuffer {
         boolean isCpuScarce = nearPeak || (pacedFlush.isRequested() && leadership.isCoreBusy());
         boolean isPaced = isCpuScarce
                 ? !(command instanceof Command.MoveCommand)
-                : command instanceof Command.AppendRuns || command instanceof Command.Commit;
+                : command instanceof Command.AppendRuns || command instanceof Command.Commit || command instanceof Command.Tick;
         boolean isFlushPending = pacedFlush.isRequested() || busyFlush.isRequested();
         if (!isPaced
                 || !isFlushPending
@@ -100,7 +100,7 @@ final class EntryBuffer {
 
     private void addProposal(boolean isCheckpoint) {
         proposals.add(
-                new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint), new ArrayList<>()));
+                new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint, 0), new ArrayList<>()));
         proposalBytes.push(COMMAND_BYTES);
     }
 
@@ -144,8 +144,8 @@ final class EntryBuffer {
         }
         for (int index = 0; index < proposals.size(); index++) {
             ByteWriter writer = new ByteWriter(proposalBytes.getInt(index));
-            // Timers count from the entry's time, which therefore must not precede any of its commands.
-            proposals.set(index, proposals.get(index).withTime(loop.getWallClockMs()));
+            // The next leader continues from the entry's clock, which therefore must not precede any of its commands.
+            proposals.set(index, proposals.get(index).withTime(loop.getWallClockMs(), leadership.clock.getNowMs()));
             LogEntry.CODEC.write(writer, proposals.get(index).entry());
             leadership.log.propose(writer.toSlice(), proposals.get(index));
         }

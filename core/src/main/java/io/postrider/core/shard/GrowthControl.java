@@ -64,23 +64,14 @@ final class GrowthControl {
         return operation instanceof Operation.AttachGroups ? budget.checkSpace() : null;
     }
 
-    /** Returns {@code result}, or a failure of the task's commit if there is no space for the timers that it adds. */
-    TaskResult checkTimers(Group group, WorkBatch.Task task, TaskResult result) {
-        if (!(result instanceof TaskResult.Committed committed) || !hasTimerEffect(committed.effects())) {
-            return result;
-        }
-        int previousCount = Math.max(
-                group.getTimers().size(), group.proposedVersion == group.version ? 0 : group.proposedTimerCount);
-        int count = previousCount + countAddedTimers(group, committed.effects());
-        String reason = count > Math.max(previousCount, MAX_TIMER_COUNT)
-                ? "the limit is " + MAX_TIMER_COUNT
-                : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
-        group.proposedTimerCount = reason == null ? count : previousCount;
-        return reason == null
-                ? result
-                : new TaskResult.Failed(
-                        result.taskIndex(), task.runCount, "the group cannot have " + count + " timers: " + reason, "");
-    }
+    /** Returns null if a group may change its number of timers to {@code count}, and otherwise the error message. */
+@Nullable String reserveTimers(int previousCount, int count) {
+if (count == previousCount) {
+return null;
+}
+String reason = count > Math.max(previousCount, MAX_TIMER_COUNT) ? "the limit is " + MAX_TIMER_COUNT : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
+return reason == null ? null : "the group cannot have " + count + " timers: " + reason;
+}
 
     /** Returns the size of the outbox and the dead letters above which the groups of a mailbox pause. */
     long getOutboxLimitBytes() {
@@ -148,28 +139,5 @@ final class GrowthControl {
                                 + reason);
     }
 
-    private static boolean hasTimerEffect(List<Effect> effects) {
-        for (int index = 0; index < effects.size(); index++) {
-            if (effects.get(index) instanceof Effect.SetTimer || effects.get(index) instanceof Effect.CancelTimer) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static int countAddedTimers(Group group, List<Effect> effects) {
-        Map<String, Boolean> isSetByName = new HashMap<>();
-        for (Effect effect : effects) {
-            if (effect instanceof Effect.SetTimer timer) {
-                isSetByName.put(timer.name(), true);
-            } else if (effect instanceof Effect.CancelTimer timer) {
-                isSetByName.put(timer.name(), false);
-            }
-        }
-        int addedCount = 0;
-        for (Map.Entry<String, Boolean> entry : isSetByName.entrySet()) {
-            addedCount += Boolean.compare(entry.getValue(), group.hasTimer(entry.getKey()));
-        }
-        return addedCount;
-    }
+    
 }

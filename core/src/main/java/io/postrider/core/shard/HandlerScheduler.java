@@ -1,5 +1,8 @@
 package io.postrider.core.shard;
 
+import io.postrider.protocol.model.Handler;
+import io.postrider.core.mailbox.TimerChange;
+import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
@@ -25,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
 
-    private final Leadership leadership;
+    final TimerDriver timers;
+
+private final Leadership leadership;
     private final OutboxDriver outboxes;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
@@ -36,7 +41,8 @@ final class HandlerScheduler {
     /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
     private List<Mailbox> changedMailboxes = new ArrayList<>();
 
-    HandlerScheduler(Leadership leadership, OutboxDriver outboxes) {
+    HandlerScheduler(Leadership leadership, OutboxDriver outboxes, TimerDriver timers) {
+this.timers = timers;
         this.outboxes = outboxes;
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
@@ -68,12 +74,14 @@ final class HandlerScheduler {
     void resetGroup(Group group) {
         group.proposedOffset = group.cursor;
         group.proposedVersion = group.version;
-        rollBack(group);
+rollBack(group);
+timers.resetGroup(group);
     }
 
     void removeGroup(Group group) {
         rollBack(group);
-        group.removed = true;
+        timers.removeGroup(group);
+group.removed = true;
         dispatch.request();
     }
 
@@ -128,7 +136,8 @@ final class HandlerScheduler {
         WorkBatch batch = lane.batch;
         lanePolicy.recordBatch(lane);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
-        int resultIndex = 0;
+        long nowMs = leadership.clock.getNowMs();
+int resultIndex = 0;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
             if (taskIndex % Prefetcher.BATCH_SIZE == 0) {
                 prefetcher.prefetchGroupFields(lane.taskGroups, taskIndex);
@@ -139,37 +148,24 @@ final class HandlerScheduler {
             Group group = lane.taskGroups.get(taskIndex);
             if (group.runningLaneIndex == lane.index) {
                 group.runningLaneIndex = Group.NONE;
-                WorkBatch.Task task = batch.getTask(taskIndex);
-                TaskResult checked = result == null ? null : leadership.growth.checkTimers(group, task, result);
-                if (checked != result && group.proposedVersion != group.version) {
-                    // The refusal rests on an estimate. The task runs again when the proposed commits have applied.
-                    rollBack(group);
-                } else {
-                    completeTask(lane, group, task, checked);
-                }
+                completeTask(lane, group, batch.getTask(taskIndex), result, nowMs);
             }
         }
         dispatch.request();
     }
 
-    private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result) {
-        switch (result) {
-            case null -> {
-                group.executedOffset += task.runCount;
-                leadership.counters.handlerRuns += task.runCount;
-                commitTimer.addGroup(group);
-                LanePolicy.adjustRunLimit(group, task, task.runCount);
-            }
-            case TaskResult.Committed committed -> {
-                proposeCommit(group, task, committed);
-                LanePolicy.adjustRunLimit(group, task, committed.completedCount());
-                changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
-            }
-            case TaskResult.Uncommitted _ -> {
-                requestCommit(group, group.executedOffset + task.runCount);
-                rollBack(group);
-            }
-            case TaskResult.Deferred _ -> {}
+    private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result, long nowMs) {
+switch (result) {
+case null -> deferCommit(lane, group, task, List.of(), nowMs);
+case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
+case TaskResult.Committed committed -> {
+List<Effect> effects = completeRuns(lane, group, task, committed.completedCount(), committed.effects(), nowMs);
+if (effects != null) {
+proposeCommit(group, task.handler.consumesEvent() ? Handler.MESSAGE : task.handler, committed.briefcase(), effects);
+changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
+}
+}
+case TaskResult.Deferred _ -> {}
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);
                 rollBack(group);
@@ -186,25 +182,52 @@ final class HandlerScheduler {
         }
     }
 
-    private void proposeCommit(Group group, WorkBatch.Task task, TaskResult.Committed result) {
-        group.executedOffset += task.handler.consumesEvent() ? result.completedCount() : 0;
-        group.proposedOffset = group.executedOffset;
-        BriefcaseChange briefcase = result.briefcase();
+    private void deferCommit(Lane lane, Group group, WorkBatch.Task task, List<Effect> timerEffects, long nowMs) {
+if (completeRuns(lane, group, task, task.runCount, timerEffects, nowMs) != null) {
+commitTimer.addGroup(group);
+}
+}
+
+/** Advances the group and its timers. Returns the other effects, or null if the task fails for lack of space for timers. */
+private @Nullable List<Effect> completeRuns(Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
+int previousTimerCount = group.getLiveTimerCount();
+LiveTimers expiring = task.handler == Handler.TIMER ? group.liveTimers : null;
+if (expiring != null) {
+timers.completeExpirations(group, task.timerNames.subList(0, runCount));
+}
+List<Effect> otherEffects = timers.applyEffects(group, effects, nowMs);
+String refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
+if (refusal != null) {
+handleFailure(lane, group, task, new TaskResult.Failed(0, task.runCount, refusal, ""));
+return null;
+}
+if (expiring != null) {
+group.executedOffset += expiring.hasExpiration() ? 0 : 1;
+} else if (task.handler.consumesEvent()) {
+group.executedOffset += runCount;
+}
+leadership.counters.handlerRuns += runCount;
+LanePolicy.adjustRunLimit(group, task, runCount);
+return otherEffects;
+}
+
+private void proposeCommit(Group group, Handler handler, @Nullable BriefcaseChange briefcase, List<Effect> effects) {
+group.proposedOffset = group.executedOffset;
+List<TimerChange> timerChanges = group.liveTimers == null ? List.of() : group.liveTimers.takeChanges();
         long byteCount = briefcase == null ? 0 : Briefcase.measureChange(briefcase);
-        for (int index = 0; index < result.effects().size(); index++) {
-            byteCount += result.effects().get(index) instanceof Effect.Send send
+        for (int index = 0; index < effects.size(); index++) {
+            byteCount += effects.get(index) instanceof Effect.Send send
                     ? 16 + send.mailbox().length() + send.body().length
                     : 64;
         }
         leadership.propose(
                 new Command.Commit(
-                        allocateRunId(group), task.handler, group.proposedOffset, briefcase, result.effects()),
-                byteCount,
+                        allocateRunId(group), handler, group.proposedOffset, briefcase, effects, timerChanges), byteCount + 32L * timerChanges.size(),
                 null);
-        leadership.counters.handlerRuns += result.completedCount();
+        
         leadership.counters.commits++;
-        if (!result.effects().isEmpty()) {
-            outboxes.onCommitProposed(group.mailbox, result.effects().getFirst());
+        if (!effects.isEmpty()) {
+            outboxes.onCommitProposed(group.mailbox, effects.getFirst());
         }
     }
 
@@ -218,8 +241,10 @@ final class HandlerScheduler {
             }
             leadership.counters.handlerFailures++;
         } else {
-            group.stepStartOffset = isEncodingFailure ? group.proposedOffset : group.executedOffset + precedingRunCount;
-            group.stepEndOffset = Math.max(group.stepEndOffset, group.executedOffset + precedingRunCount + 1);
+            // All runs of a timer task belong to one event.
+long failedOffset = group.executedOffset + (task.handler == Handler.TIMER ? 0 : precedingRunCount);
+group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
+group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
         }
         lanePolicy.recordFailure(group, lane);
         rollBack(group);
@@ -239,6 +264,7 @@ final class HandlerScheduler {
 
     private void rollBack(Group group) {
         lanes[group.laneIndex].unload(group);
+timers.rollBack(group);
         group.runningLaneIndex = Group.NONE;
         group.executedOffset = group.proposedOffset;
     }

@@ -37,6 +37,7 @@ final class Leadership {
     Runnable beforeUnpacedEntry = () -> {};
 
     final GrowthControl growth;
+final ShardClock clock;
 
     private final Set<Call> calls = new LinkedHashSet<>();
     private final EntryBuffer entries;
@@ -54,13 +55,14 @@ final class Leadership {
         }
     }
 
-    Leadership(ShardContext context, ShardState state, ReplicatedLog log, long term, ShardCounters counters) {
+    Leadership(ShardContext context, ShardState state, ReplicatedLog log, long term, ShardCounters counters, long idleMs) {
         this.context = context;
         this.state = state;
         this.log = log;
         this.term = term;
         this.counters = counters;
-        growth = new GrowthControl(this);
+        clock = new ShardClock(this, idleMs);
+growth = new GrowthControl(this);
         entries = new EntryBuffer(this);
     }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutgoingMove {
     private static final long STALL_TIMEOUT_MS = 15_000;
-    private static final long MAX_HANDLER_WAIT_MS = 2000;
+    private static final long PROGRESS_CHECK_INTERVAL_MS = 2000;
     private static final int ROUNDS_BEFORE_THROTTLING = 6;
     private static final int MAX_ROUNDS = 10;
 
@@ -48,8 +48,7 @@ final class OutgoingMove {
 
     private final Leadership leadership;
     private final MoveDriver driver;
-    /** For each group that was running at the start, the cursor that shows that this run has committed. */
-    private final Map<Integer, Long> awaitedCursors = new HashMap<>();
+    private final HandlerWait handlerWait;
 
     private Phase phase = Phase.RESERVING;
     private Cancellable reservation = Cancellable.NONE;
@@ -58,6 +57,7 @@ final class OutgoingMove {
     private long reservationId;
     private int roundCount;
     private long roundStartMs;
+private long lastHandlerWaitMs;
     private boolean areAppendsApplied;
     private @Nullable Cancellable drainTimer;
 
@@ -76,6 +76,8 @@ final class OutgoingMove {
         moveId = mailbox.moveId;
         destinationShardId = mailbox.moves.getFirst().move().destinationShardId();
         startMs = leadership.getMonotonicMs();
+lastHandlerWaitMs = startMs;
+handlerWait = new HandlerWait(mailbox);
     }
 
     String getPhaseName() {
@@ -83,7 +85,7 @@ final class OutgoingMove {
     }
 
     long getLastProgressMs() {
-        return transfer == null ? startMs : transfer.getLastProgressMs();
+        return transfer == null ? startMs : Math.max(lastHandlerWaitMs, transfer.getLastProgressMs());
     }
 
     long getIdleMs() {
@@ -94,8 +96,7 @@ final class OutgoingMove {
         List<GroupSpec> groups = new ArrayList<>();
         for (Group group : mailbox.groups) {
             groups.add(group.getLatestDefinition().toSpec());
-            // Without this wait, frequent moves could discard every run of a slow handler.
-            awaitedCursors.put(group.id, group.getStartedOffset());
+            handlerWait.addGroup(group);
             driver.scheduler.requestCommit(group, group.getStartedOffset());
         }
         reservation = leadership.callShard(
@@ -114,7 +115,7 @@ final class OutgoingMove {
                                 .map(route -> route.destination)
                                 .toList()),
                 this::onReserved);
-        stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
+        stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
     }
 
     /** Starts the next round or proposes the departure, if the current round and the running handlers are done. */
@@ -137,13 +138,13 @@ final class OutgoingMove {
             }
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
-        } else if (haveRunningHandlersCommitted()) {
-            if (isLinkSlow && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
-                startDraining();
-            } else {
-                proposeDeparture();
-            }
-        }
+        } else if (!handlerWait.tryStopGroups(leadership.getMonotonicMs() - startMs)) {
+lastHandlerWaitMs = leadership.getMonotonicMs();
+} else if (isLinkSlow && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
+startDraining();
+} else {
+proposeDeparture();
+}
     }
 
     /** Returns whether new messages should wait for the departure, while the handlers consume the accepted ones. */
@@ -185,7 +186,7 @@ final class OutgoingMove {
         phase = Phase.DEPARTING;
         // The destination would repeat unconfirmed sends before it could deliver a new one.
         driver.outboxes.proposeConfirmations();
-        leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId));
+        leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId, driver.scheduler.timers.prepareDeparture(mailbox)));
         stopDraining();
     }
 
@@ -209,7 +210,8 @@ final class OutgoingMove {
     void cancel() {
         phase = Phase.ABORTING;
         stopDraining();
-        reservation.cancel();
+        handlerWait.releaseGroups();
+reservation.cancel();
         stallCheck.cancel();
         if (transfer != null) {
             transfer.cancel();
@@ -227,19 +229,16 @@ final class OutgoingMove {
         }
     }
 
-    private boolean haveRunningHandlersCommitted() {
-        return Arrays.stream(mailbox.groups)
-                .allMatch(group -> group.error != null || group.cursor >= awaitedCursors.getOrDefault(group.id, 0L));
-    }
+    
 
     private void checkProgress() {
-        awaitedCursors.clear();
+        
         advance();
         if (phase == Phase.DEPARTING) {
             return;
         }
         if (getIdleMs() < STALL_TIMEOUT_MS) {
-            stallCheck = leadership.schedule(MAX_HANDLER_WAIT_MS, this::checkProgress);
+            stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
         } else {
             abortMove(new Failure(
                     ErrorCode.MOVE_ABORTED,

@@ -36,12 +36,14 @@ final class ShardLeader implements ShardListener {
     private final Reconciler announcer;
     private final Reconciler resolver;
 
-    ShardLeader(Leadership leadership) {
+    /** {@code isRestarted} means that this replica has not led since it started. */
+ShardLeader(Leadership leadership, boolean isRestarted) {
         this.leadership = leadership;
-        leadership.propose(new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits()));
+        leadership.propose(new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted));
         outboxes = new OutboxDriver(leadership);
-        scheduler = new HandlerScheduler(leadership, outboxes);
         timers = new TimerDriver(leadership);
+scheduler = new HandlerScheduler(leadership, outboxes, timers);
+        
         cleanup = new CleanupDriver(leadership);
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
@@ -65,13 +67,20 @@ final class ShardLeader implements ShardListener {
             mailbox.scheduled = false;
             mailbox.watched = false;
             mailbox.changeTracker = null;
+for (Group group : mailbox.groups) {
+group.clearExecution();
+}
             leadership.growth.onMailboxRemoved(mailbox);
             outboxes.onMailboxRemoved(mailbox);
         }
         scheduler.close();
     }
 
-    void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
+    void onEntryApplied() {
+timers.onEntryApplied(leadership.state.clockMs);
+}
+
+void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
             case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
             case DataRequest.GetReport _, DataRequest.Reconcile _, DataRequest.ReclaimNames _ -> Role.OPERATOR;
@@ -114,7 +123,6 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMailboxAdded(Mailbox mailbox) {
         for (Group group : mailbox.groups) {
-            group.clearExecution();
             onGroupReset(group);
         }
         outboxes.onMailboxAdded(mailbox);
@@ -159,19 +167,19 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onGroupReset(Group group) {
         scheduler.resetGroup(group);
-        timers.scheduleTimers(group);
+        
     }
 
     @Override
     public void onGroupRemoved(Group group) {
         scheduler.removeGroup(group);
-        timers.removeGroup(group);
+        
     }
 
     @Override
-    public void onTimerSet(Group group, Timer timer) {
-        timers.scheduleTimer(group, timer);
-    }
+    public void onMessagesRefused(Mailbox mailbox) {
+timers.onMessagesRefused(mailbox);
+}
 
     @Override
     public void onSendQueued(Mailbox mailbox, Route route) {

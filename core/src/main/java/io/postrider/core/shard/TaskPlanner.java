@@ -25,6 +25,7 @@ final class TaskPlanner {
     private final int commitEventCount;
     private final long commitBytes;
     private final GrowthControl growth;
+private final ShardClock clock;
     // The groups of a mailbox are usually planned in succession and need the same messages.
     private @Nullable Mailbox copiedMailbox;
     private long copiedFirstOffset;
@@ -39,6 +40,7 @@ final class TaskPlanner {
         commitBytes =
                 Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
         growth = leadership.growth;
+clock = leadership.clock;
     }
 
     void startBatch() {
@@ -50,6 +52,7 @@ final class TaskPlanner {
         boolean settled = group.proposedVersion == group.version;
         if (!group.hasWork()
                 || group.awaitsHeapSpace
+|| (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
                 || group.runningLaneIndex != Group.NONE
                 || (group.slot == Group.NONE && !settled)) {
             return null;
@@ -64,18 +67,19 @@ final class TaskPlanner {
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
                 return addMessageTask(group, endOffset);
             }
-            if (!settled) {
-                // Only committed state tells whether an expiration has been superseded.
-                return null;
-            }
             Event event = inbox.readEvent(group.executedOffset);
-            if (isAddressedTo(group, event)) {
-                return addEventTask(group, event);
-            }
+if (event.kind() == Handler.TIMER) {
+WorkBatch.Task task = addTimerTask(group, event);
+if (task != null) {
+return task;
+}
+} else if (group.definition.code().hasHandler(event.kind())) {
+return addEventTask(group, event);
+}
         }
         boolean atStop = group.getStopOffset() <= group.executedOffset;
         if (group.hasUncommittedRuns()) {
-            return addTask(group, Handler.MESSAGE, 0, true);
+            return addTask(group, Handler.MESSAGE, 0, paused || atStop || isCommitDue(group, group.executedOffset));
         }
         return atStop && settled && !paused ? addLifecycleTask(group) : null;
     }
@@ -94,11 +98,31 @@ final class TaskPlanner {
         return group.executedOffset < group.stepEndOffset && group.executedOffset >= group.stepStartOffset;
     }
 
-    private static boolean isAddressedTo(Group group, Event event) {
-        return event.kind() == Handler.TIMER
-                ? group.findTimer(event.name(), event.sequence()) != null
-                : group.definition.code().hasHandler(event.kind());
-    }
+    /** Returns whether a task that runs the events below {@code endOffset} must commit even without an effect. */
+private boolean isCommitDue(Group group, long endOffset) {
+return group.executedOffset < group.stepEndOffset
+|| lane.index != LanePolicy.SHARED_LANE
+|| group.proposedOffset < group.commitTargetOffset
+|| endOffset - group.proposedOffset >= commitEventCount
+|| hasLargeUncommittedRange(group, endOffset);
+}
+
+/** Returns null if no timer of the group expires at {@code tick}. */
+private WorkBatch.@Nullable Task addTimerTask(Group group, Event tick) {
+if (group.liveTimers == null) {
+return null;
+}
+int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
+List<String> names = group.liveTimers.beginExpirations(tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
+if (names.isEmpty()) {
+return null;
+}
+// Offsets track the uncommitted runs, so a task that may leave the group at the tick commits.
+WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), names.size() == limit || isCommitDue(group, group.executedOffset + 1));
+task.nowMs = tick.acceptedAtMs();
+task.timerNames = names;
+return task;
+}
 
     private WorkBatch.Task addMessageTask(Group group, long endOffset) {
         long offset = group.executedOffset;
@@ -111,12 +135,7 @@ final class TaskPlanner {
             copyMessages(group.mailbox, offset, (int) limit);
         }
         int runCount = (int) Math.min(limit, copiedCount);
-        boolean mustCommit = precedesStepEnd
-                || lane.index != LanePolicy.SHARED_LANE
-                || group.proposedOffset < group.commitTargetOffset
-                || offset + runCount - group.proposedOffset >= commitEventCount
-                || hasLargeUncommittedRange(group, offset + runCount);
-        WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, mustCommit);
+        WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, isCommitDue(group, offset + runCount));
         task.recordPosition = copiedPosition;
         return task;
     }
@@ -156,7 +175,7 @@ final class TaskPlanner {
     private WorkBatch.Task addEventTask(Group group, Event event) {
         WorkBatch.Task task = addTask(group, event.kind(), 1, true);
         task.nowMs = event.acceptedAtMs();
-        task.timerNames = List.of(event.name());
+        
         return task;
     }
 

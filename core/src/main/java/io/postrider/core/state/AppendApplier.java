@@ -95,7 +95,8 @@ final class AppendApplier {
                     return Reason.DELETING;
                 }
                 if (isBacklogFull(mailbox)) {
-                    return Reason.BACKLOG_FULL;
+                    state.listener.onMessagesRefused(mailbox);
+return Reason.BACKLOG_FULL;
                 }
                 mailbox.acceptMessage(state.timeMs, sequence, array, position, length);
             }

@@ -1,5 +1,7 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
@@ -31,7 +33,7 @@ public sealed interface Command {
 
     /** The first command of each leader. It carries the limits so that all replicas apply the same ones. */
     @Tag(1)
-    record TakeOwnership(NodeInfo node, Limits limits) implements Command {}
+    record TakeOwnership(NodeInfo node, Limits limits, boolean isRestarted) implements Command {}
 
     @Tag(2)
     record AppendRuns(Slice runs) implements Command {}
@@ -46,7 +48,16 @@ public sealed interface Command {
     @Tag(5)
     record Sweep(int bucket) implements Command {}
 
-    @Tag(6)
+    /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
+@Tag(40)
+record Tick(long mailboxId, long timeMs) implements Command {}
+
+/** Has no effect beyond the clock of its entry. */
+@Tag(41)
+record AdvanceClock() implements Command {}
+
+/** Occurs only in entries of format 1. */
+@Tag(6)
     record ExpireTimer(long mailboxId, int groupId, String name, long generation) implements Command {}
 
     /** The directory no longer lists the deleted mailbox. */
@@ -70,7 +81,7 @@ public sealed interface Command {
     /**
      * Consumes the events below {@code nextOffset}, changes the briefcase and releases the effects, all or nothing.
      *
-     * @param handler the handler of the last run
+     * @param handler the lifecycle handler that ran, or {@code MESSAGE} after events of any kind
      */
     @Tag(11)
     record Commit(
@@ -78,7 +89,7 @@ public sealed interface Command {
             Handler handler,
             long nextOffset,
             @Nullable BriefcaseChange briefcase,
-            List<Effect> effects) implements RunCommand {}
+            List<Effect> effects, List<TimerChange> timers) implements RunCommand {}
 
     /** Counts a failed attempt at the group's cursor. */
     @Tag(12)
@@ -97,7 +108,7 @@ public sealed interface Command {
     record AbortMove(long mailboxId, long moveId, Failure failure) implements MoveCommand {}
 
     @Tag(17)
-    record Depart(long mailboxId, long moveId, long reservationId) implements MoveCommand {}
+    record Depart(long mailboxId, long moveId, long reservationId, @Nullable TimerHold hold) implements MoveCommand {}
 
     @Tag(18)
     record Release(Departure.Key key) implements MoveCommand {}

@@ -39,6 +39,7 @@ public final class CommandApplier {
      */
     public void applyEntry(LogEntry entry, long logTerm, List<@Nullable Consumer<Response>> callbacks) {
         state.timeMs = entry.timeMs();
+state.clockMs = entry.clockMs() == 0 ? entry.timeMs() : entry.clockMs();
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
@@ -73,7 +74,9 @@ public final class CommandApplier {
                 return moves.apply(move);
             }
             case Command.OutboxCommand outbox -> outboxes.apply(outbox);
-            case Command.ExpireTimer timer -> expireTimer(timer);
+            case Command.ExpireTimer timer -> TimerApplier.expireFormat1Timer(state, timer);
+case Command.Tick tick -> TimerApplier.applyTick(state, tick);
+case Command.AdvanceClock _ -> {}
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket());
@@ -88,7 +91,7 @@ public final class CommandApplier {
 
     private void takeOwnership(Command.TakeOwnership command) {
         boolean isFailover =
-                state.owner != null && state.owner.id() != command.node().id();
+                state.owner != null && (command.isRestarted() || state.owner.id() != command.node().id());
         state.owner = command.node();
         state.limits = command.limits();
         if (!isFailover) {
@@ -139,14 +142,5 @@ public final class CommandApplier {
         }
     }
 
-    private void expireTimer(Command.ExpireTimer command) {
-        Mailbox mailbox = state.findForUpdate(command.mailboxId());
-        Group group = mailbox == null ? null : mailbox.findGroup(command.groupId());
-        Timer timer = group == null ? null : group.findTimer(command.name(), command.generation());
-        if (group != null && timer != null && !timer.queued()) {
-            group.putTimer(new Timer(timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true));
-            group.mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, timer.generation(), timer.name()));
-            state.finishUpdate(group.mailbox);
-        }
-    }
+    
 }

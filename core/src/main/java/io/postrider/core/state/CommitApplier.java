@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitApplier {
     private static final int MAX_ATTEMPTS = 3;
     private static final long SHARD_LOG_BYTES = 32L << 20;
-    private static final long MAX_TIMER_DELAY_MS = 1L << 52;
+    
 
     private final ShardState state;
     private final GroupLifecycle groups;
@@ -80,7 +80,12 @@ final class CommitApplier {
         if (briefcase != null) {
             group.changeBriefcase(briefcase);
         }
-        if (commit.handler() != Handler.DETACH) {
+        for (int index = 0; index < commit.timers().size(); index++) {
+TimerApplier.applyChange(group, commit.timers().get(index));
+}
+if (commit.handler() == Handler.TIMER) {
+TimerApplier.completeFormat1Expiration(state, group);
+} else if (commit.handler() != Handler.DETACH) {
             groups.completeStep(group, commit.handler());
         }
         for (int index = 0; index < commit.effects().size(); index++) {
@@ -94,10 +99,7 @@ final class CommitApplier {
     private void applyEffect(Group group, long causeOffset, Effect effect) {
         Mailbox mailbox = group.mailbox;
         switch (effect) {
-            case Effect.SetTimer timer -> {
-                long delayMs = Math.clamp(timer.delayMs(), 0, MAX_TIMER_DELAY_MS);
-                groups.setTimer(group, timer.name(), state.timeMs + delayMs, timer.repeat() ? Math.max(1, delayMs) : 0);
-            }
+            case Effect.SetTimer timer -> TimerApplier.setFormat1Timer(group, timer.name(), state.timeMs + timer.delayMs(), timer.repeat() ? timer.delayMs() : 0);
             case Effect.CancelTimer timer -> group.removeTimer(timer.name());
             case Effect.Log log ->
                 mailbox.getOrCreateDiagnostics()

@@ -150,7 +150,7 @@ final class GroupLifecycle {
         Inbox inbox = group.mailbox.inbox;
         String subject = handler.getFunctionName()
                 + (handler == Handler.TIMER
-                        ? " " + inbox.readEvent(group.cursor).name()
+                        ? " " + TimerApplier.skipExpiration(state, group)
                         : "");
         group.mailbox
                 .getOrCreateDiagnostics()
@@ -159,7 +159,7 @@ final class GroupLifecycle {
                         subject,
                         handler == Handler.MESSAGE ? inbox.readRecord(group.cursor) : null,
                         error);
-        if (group.cursor < group.getStopOffset()) {
+        if (handler != Handler.TIMER && handler.consumesEvent()) {
             group.cursor++;
         }
         restartGroup(group);
@@ -169,7 +169,7 @@ final class GroupLifecycle {
     /** Finishes a step that was committed or skipped. The cursor is already past its event, if it has one. */
     void completeStep(Group group, Handler handler) {
         switch (handler) {
-            case TIMER -> completeExpiration(group, group.mailbox.inbox.readEvent(group.cursor - 1));
+            
             case REPLACE -> {
                 List<Group.Replacement> replacements = group.getReplacements();
                 group.definition = replacements.getFirst().definition();
@@ -177,23 +177,6 @@ final class GroupLifecycle {
             }
             case DETACH -> removeGroup(group);
             default -> {}
-        }
-    }
-
-    void setTimer(Group group, String name, long dueMs, long repeatMs) {
-        Timer timer = new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false);
-        group.putTimer(timer);
-        state.listener.onTimerSet(group, timer);
-    }
-
-    private void completeExpiration(Group group, Event expiration) {
-        Timer timer = Objects.requireNonNull(group.findTimer(expiration.name(), expiration.sequence()));
-        if (timer.repeatMs() == 0) {
-            group.removeTimer(timer.name());
-        } else {
-            // The timer keeps its phase, and periods that passed meanwhile do not expire separately.
-            long phaseMs = Math.max(0, state.timeMs - timer.dueMs()) % timer.repeatMs();
-            setTimer(group, timer.name(), state.timeMs - phaseMs + timer.repeatMs(), timer.repeatMs());
         }
     }
 

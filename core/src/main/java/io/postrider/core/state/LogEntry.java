@@ -7,9 +7,10 @@ import java.util.List;
  * The content of a data shard's log entry.
  *
  * @param term the term of the leader that decided the commands and ran the handlers
- * @param timeMs the leader's wall clock, which is the only time that the replicated state sees
+ * @param timeMs the leader's wall clock, which users see and no timer depends on
  * @param isCheckpoint whether the leader has just asked every group to commit
+ * @param clockMs the shard's monotonic clock, or 0 in format 1
  */
-public record LogEntry(long term, long timeMs, List<Command> commands, boolean isCheckpoint) {
+public record LogEntry(long term, long timeMs, List<Command> commands, boolean isCheckpoint, long clockMs) {
     public static final Codec<LogEntry> CODEC = Codec.ofStored(LogEntry.class);
 }

@@ -83,7 +83,9 @@ final class MoveApplier {
     private void applyDeparture(Command.Depart command) {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
         if (mailbox != null && mailbox.isMoving(command.moveId())) {
-            state.addDeparture(new Departure(mailbox, command.reservationId()));
+            mailbox.clockOffsetMs += state.clockMs;
+mailbox.moveHold = command.hold();
+state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);
         }
     }
@@ -155,6 +157,8 @@ final class MoveApplier {
 
     private void completeArrival(Mailbox mailbox) {
         mailbox.epoch++;
+// A mailbox that departed in format 1 has no clock of its own.
+mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
         completeSatisfiedMoves(mailbox);
         if (mailbox.hasHandler(Handler.ARRIVAL)) {
             mailbox.inbox.addEvent(new Event(Handler.ARRIVAL, state.timeMs, 0, ""));

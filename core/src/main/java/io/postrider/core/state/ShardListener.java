@@ -29,7 +29,8 @@ public interface ShardListener {
 
     default void onGroupRemoved(Group group) {}
 
-    default void onTimerSet(Group group, Timer timer) {}
+    /** The sender of the refused messages will try again. */
+default void onMessagesRefused(Mailbox mailbox) {}
 
     /** The last entry of the route is new. */
     default void onSendQueued(Mailbox mailbox, Route route) {}

@@ -44,8 +44,11 @@ public final class ShardState {
     NodeInfo owner;
 
     long lastReservationId;
-    /** The time of the entry that is being applied. */
-    long timeMs;
+    /** The wall clock of the last entry. */
+public long timeMs;
+
+/** The monotonic clock of the last entry. Each leader continues it. */
+public long clockMs;
 
     int snapshotNumber;
 

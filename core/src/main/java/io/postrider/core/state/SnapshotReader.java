@@ -55,7 +55,8 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
 
     private void restoreShard(SnapshotItem.Shard shard) {
         state.owner = shard.owner();
-        state.limits = shard.limits();
+        state.clockMs = shard.clockMs();
+state.limits = shard.limits();
         state.lastReservationId = shard.lastReservationId();
         Arrays.setAll(state.lastInstalledIds, shard.lastInstalledIds()::get);
         shard.deletions()

@@ -40,7 +40,7 @@ final class ShardFixture implements PageAllocator {
         state = new ShardState(shardId, new MessageStore(this));
         applier = new CommandApplier(state);
         apply(new Command.TakeOwnership(
-                new NodeInfo(shardId, "localhost", 1, 1, "region", "site", "machine"), Limits.DEFAULT));
+                new NodeInfo(shardId, "localhost", 1, 1, "region", "site", "machine"), Limits.DEFAULT, false));
     }
 
     static GroupSpec createGroup(String name) {
@@ -50,7 +50,7 @@ final class ShardFixture implements PageAllocator {
 
     Response apply(Command command) {
         Response[] response = {Response.DONE};
-        applier.applyEntry(new LogEntry(1, 1000, List.of(command), false), 1, List.of(value -> response[0] = value));
+        applier.applyEntry(new LogEntry(1, 1000, List.of(command), false, 1000), 1, List.of(value -> response[0] = value));
         return response[0];
     }
 
@@ -93,7 +93,7 @@ final class ShardFixture implements PageAllocator {
                 group.briefcase == null ? Handler.ATTACH : Handler.MESSAGE,
                 nextOffset,
                 new BriefcaseChange.Whole(new byte[] {(byte) nextOffset}),
-                List.of(effects)));
+                List.of(effects), List.of()));
     }
 
     byte[] encodeSnapshot() {

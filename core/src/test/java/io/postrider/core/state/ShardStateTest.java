@@ -67,7 +67,7 @@ class ShardStateTest {
     void ignoresAbortAndInstallAfterDeparture() {
         shard.createMailbox(1);
         shard.execute(1, new Operation.Move(11, List.of()));
-        shard.apply(new Command.Depart(1, 0, 5));
+        shard.apply(new Command.Depart(1, 0, 5, null));
         shard.apply(new Command.AbortMove(1, 0, new Failure(ErrorCode.MOVE_ABORTED, "")));
         assertThat(shard.createMailbox(1)).isNull();
         assertThat(shard.append(1, 1, 1))
@@ -79,7 +79,7 @@ class ShardStateTest {
         shard.createMailbox(2);
         shard.createMailbox(4);
         shard.execute(2, new Operation.Move(11, List.of()));
-        shard.apply(new Command.Depart(2, 0, 5));
+        shard.apply(new Command.Depart(2, 0, 5, null));
 
         assertThat(LongStream.rangeClosed(1, 4).mapToObj(shard.state::getPresence))
                 .containsExactly(Presence.ABSENT, Presence.TRANSIENT, Presence.ABSENT, Presence.SERVED);

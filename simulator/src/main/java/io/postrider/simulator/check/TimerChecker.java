@@ -61,7 +61,7 @@ final class TimerChecker extends Checker {
         PendingTimer timer = Objects.requireNonNull(timers.remove(key));
         require(
                 timeMs >= timer.earliestMs()
-                        || cluster.getNetwork().getHosts().stream().anyMatch(Host::hasClockJumped),
+                        ,
                 () -> key + " expired at " + timeMs + " ms, before " + timer.earliestMs() + " ms");
         if (timer.repeatMs() > 0) {
             timers.put(key, new PendingTimer(timer.earliestMs() + timer.repeatMs(), timer.repeatMs()));

@@ -11,7 +11,7 @@ public final class Host {
     int minBatchIntervalMs;
 
     private final String name;
-    private boolean clockJumped;
+    
 
     Host(int index, String name) {
         this.index = index;
@@ -28,7 +28,7 @@ public final class Host {
 
     public void setWallClockOffsetMs(long offsetMs) {
         wallClockOffsetMs = offsetMs;
-        clockJumped |= offsetMs != 0;
+        
     }
 
     /** Lengthens the batch interval of this host's loops, as a saturated core does. */
@@ -36,9 +36,7 @@ public final class Host {
         minBatchIntervalMs = intervalMs;
     }
 
-    public boolean hasClockJumped() {
-        return clockJumped;
-    }
+    
 
     /** A host without power does not even refuse connections. */
     public void setPowered(boolean powered) {

@@ -73,7 +73,7 @@ public final class ShadowShard implements ShardListener {
             currentOperation = command instanceof Command.ApplyOperation apply
                     ? apply.group().operation()
                     : null;
-            applier.applyEntry(new LogEntry(entry.term(), entry.timeMs(), List.of(command), false), term, List.of());
+            applier.applyEntry(new LogEntry(entry.term(), entry.timeMs(), List.of(command), false, entry.clockMs()), term, List.of());
         }
     }
 

@@ -32,7 +32,7 @@ class SimulationTest {
                         "CancelReservation",
                         "FailRun",
                         "FailSends",
-                        "ExpireTimer",
+                        "Tick",
                         "dead letter",
                         "checkpoint",
                         "snapshot restore",

@@ -231,12 +231,12 @@ class MoveFaultsTest {
     }
 
     @Test
-    void hangingHandlerDelaysNeitherItsMoveNorOtherMailboxes() {
+    void hangingHandlerDelaysItsMoveByOneTimeoutAndNoOtherMailbox() {
         scenario.createMailbox("other", source, "check");
         SendStream other = scenario.openStream("other");
         GroupCode code = HandlerRuntime.defineGroup("stuck", "endless loop").code();
         cluster.await(scenario.operator.attachGroup(
-                Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 3_600_000)));
+                Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 4500)));
         List<Run> hangingRuns = new ArrayList<>();
         cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();
