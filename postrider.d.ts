@@ -54,10 +54,10 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
 declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions): void;
 
 /**
- * Replaces a group's code without missing a message.
+ * Replaces a group's code without missing a message. The old code first handles its backlog, unless `immediate`.
  * The briefcase, the timers and omitted options are kept. A suspended group retries with the new code.
  */
-declare function replaceGroup(selector: Selector, group: Group, options?: AttachOptions): void;
+declare function replaceGroup(selector: Selector, group: Group, options?: AttachOptions & { immediate?: boolean }): void;
 
 /**
  * Detaches a group and returns its final briefcases by mailbox name.
@@ -398,7 +398,10 @@ interface GroupDescription {
   name: string;
   state: 'active' | 'suspended' | 'detaching';
   backlog: number;
+  /** The code that is running. */
   codeHash: string;
+  /** The code of a replacement that waits behind the backlog. */
+  pendingCodeHash: string | null;
   briefcaseBytes: number;
   error: HandlerError | null;
 }

@@ -32,15 +32,19 @@ final class GroupFunctions {
         });
         globals.defineProcedure(
                 "attachGroup",
-                call -> installGroups(call, (client, groups) -> client.attachGroup(call.getSelector(), groups)));
-        globals.defineProcedure(
-                "replaceGroup",
-                call -> installGroups(call, (client, groups) -> {
-                    if (groups.size() != 1) {
-                        throw new IllegalArgumentException("expected one group, got " + groups.size());
-                    }
-                    return client.replaceGroup(call.getSelector(), groups.getFirst());
-                }));
+                call -> installGroups(
+                        call,
+                        call.getOptions(2, "params", "onError", "callTimeoutMs"),
+                        (client, groups) -> client.attachGroup(call.getSelector(), groups)));
+        globals.defineProcedure("replaceGroup", call -> {
+            Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "immediate");
+            installGroups(call, options, (client, groups) -> {
+                if (groups.size() != 1) {
+                    throw new IllegalArgumentException("expected one group, got " + groups.size());
+                }
+                return client.replaceGroup(call.getSelector(), groups.getFirst(), options.getFlag("immediate"));
+            });
+        });
         globals.defineFunction("detachGroup", GroupFunctions::detachGroup);
         globals.defineProcedure("resumeGroup", call -> {
             Options options = call.getOptions(2, "skip");
@@ -71,8 +75,8 @@ final class GroupFunctions {
                 call -> call.runOperation(call.getOptions(1), client -> client.deleteDeadLetters(call.getSelector())));
     }
 
-    private static void installGroups(Call call, BiFunction<ClusterClient, List<GroupSpec>, Future<Void>> operation) {
-        Options options = call.getOptions(2, "params", "onError", "callTimeoutMs");
+    private static void installGroups(
+            Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, Future<Void>> operation) {
         Value groupOptions = call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs");
         List<GroupSpec> groups = call.getBridge().readGroups(call.getValue(1), groupOptions);
         // Here timeoutMs limits handler runs, and the call may have to wait for one.

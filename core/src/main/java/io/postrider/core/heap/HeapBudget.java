@@ -22,8 +22,11 @@ public final class HeapBudget {
     /** The retained events of all replicas. */
     public final SharedQuota backlogs = new SharedQuota();
 
-    /** The outboxes and dead letters of the mailboxes that this node leads. */
+    /** The outboxes of the mailboxes that this node leads. */
     public final SharedQuota outboxes = new SharedQuota();
+
+    /** Their dead letters, which do not drain and so must not use up the space of outboxes. */
+    public final SharedQuota deadLetters = new SharedQuota();
 
     private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
@@ -86,6 +89,11 @@ public final class HeapBudget {
     /** The limit leaves space for the copies in send buffers, and for the outboxes of the shards that this node follows. */
     public long getMaxOutboxBytes() {
         return outboxes.computeShareBytes(maxHeapBytes / 32);
+    }
+
+    /** Returns the size above which the dead letters of one group must not grow. */
+    public long getMaxDeadLetterBytes() {
+        return deadLetters.computeShareBytes(maxHeapBytes / 32);
     }
 
     private long getMaxStateBytes() {

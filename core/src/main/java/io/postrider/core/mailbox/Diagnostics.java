@@ -3,6 +3,8 @@ package io.postrider.core.mailbox;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
+import it.unimi.dsi.fastutil.objects.Object2LongArrayMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +19,7 @@ public final class Diagnostics {
 
     private final ArrayDeque<LogLine> logLines = new ArrayDeque<>(1);
     private List<DeadLetter> deadLetters = new ArrayList<>();
+    private final Object2LongMap<String> deadLetterBytesByGroup = new Object2LongArrayMap<>();
     private long deadLetterBytes;
     private long logBytes;
     private long lastDeadLetterId;
@@ -43,6 +46,10 @@ public final class Diagnostics {
         return deadLetterBytes;
     }
 
+    public long getDeadLetterBytes(String group) {
+        return deadLetterBytesByGroup.getLong(group);
+    }
+
     public Collection<LogLine> getLogLines() {
         return logLines;
     }
@@ -54,6 +61,7 @@ public final class Diagnostics {
     void restoreDeadLetter(DeadLetter letter) {
         deadLetters.add(letter);
         deadLetterBytes += measureDeadLetter(letter);
+        deadLetterBytesByGroup.mergeLong(letter.group(), measureDeadLetter(letter), Long::sum);
     }
 
     /** Returns the number of deleted letters. */
@@ -61,6 +69,7 @@ public final class Diagnostics {
         int count = deadLetters.size();
         deadLetters = new ArrayList<>();
         deadLetterBytes = 0;
+        deadLetterBytesByGroup.clear();
         return count;
     }
 

@@ -1,14 +1,15 @@
 package io.postrider.core.mailbox;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * cursor reaches that position, before the event there.
  */
 public final class Group extends GroupExecution {
+    public static final int MAX_ATTEMPTS = 3;
     public static final long NEVER = Long.MAX_VALUE;
 
     public final Mailbox mailbox;
@@ -135,19 +137,59 @@ public final class Group extends GroupExecution {
         }
     }
 
+    /** Returns whether {@link #readProposedBriefcase} is possible. A group that skips messages need not wait for the log. */
+    public boolean isLoadable() {
+        return proposedVersion == version || (skipsFailingEvents() && proposedFailureCount < MAX_ATTEMPTS);
+    }
+
+    public boolean skipsFailingEvents() {
+        return definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER;
+    }
+
+    /** Records the change of the commit that is proposed next. */
+    public void recordProposedChange(BriefcaseChange change) {
+        if (skipsFailingEvents()) {
+            proposedChanges = proposedChanges == null ? new TreeMap<>() : proposedChanges;
+            proposedChanges.put(proposedVersion, change);
+        }
+    }
+
+    public void discardProposedChanges() {
+        proposedChanges = null;
+    }
+
+    public void releaseAppliedChanges() {
+        if (proposedChanges != null) {
+            proposedChanges.headMap(version).clear();
+            proposedChanges = proposedChanges.isEmpty() ? null : proposedChanges;
+        }
+    }
+
+    /** Returns the briefcase once all proposed commits have applied, or null before the attach handler. */
+    public @Nullable BriefcaseChange readProposedBriefcase() {
+        releaseAppliedChanges();
+        if (briefcase == null || proposedChanges == null) {
+            return briefcase == null ? null : briefcase.read();
+        }
+        Briefcase copy = new Briefcase();
+        copy.apply(briefcase.read());
+        proposedChanges.values().forEach(copy::apply);
+        return copy.read();
+    }
+
     public Collection<Timer> getTimers() {
         return timers == null ? List.of() : timers.values();
-}
+    }
 
-public @Nullable Timer findTimer(String name) {
-return timers == null ? null : timers.get(name);
-}
+    public @Nullable Timer findTimer(String name) {
+        return timers == null ? null : timers.get(name);
+    }
 
-public void putTimer(Timer timer) {
-if (timers == null) {
-timers = new TreeMap<>();
-}
-timers.put(timer.name(), timer);
+    public void putTimer(Timer timer) {
+        if (timers == null) {
+            timers = new TreeMap<>();
+        }
+        timers.put(timer.name(), timer);
     }
 
     public void removeTimer(String name) {

@@ -1,6 +1,9 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.model.BriefcaseChange;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The part of a group that only the leader's scheduler uses. It is not replicated.
  *
@@ -26,8 +29,15 @@ public abstract class GroupExecution {
     public long proposedOffset;
     /** The version once all proposed commits have applied. */
     public long proposedVersion;
+    /** The number of failed attempts once all proposed commands have applied. */
+    public int proposedFailureCount;
+
+    /** The unapplied changes of a group that skips failing messages, by the version that each one changes. */
+    @Nullable
+    NavigableMap<Long, BriefcaseChange> proposedChanges;
+
     /** Null until the group has a timer. */
-public @Nullable LiveTimers liveTimers;
+    public @Nullable LiveTimers liveTimers;
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
@@ -48,26 +58,27 @@ public @Nullable LiveTimers liveTimers;
 
     public int timerBucketIndex;
 
-/** While a move waits for this group, it starts no slow run once it has proposed this offset. */
-public long departureOffset = Long.MAX_VALUE;
+    /** While a move waits for this group, it starts no slow run once it has proposed this offset. */
+    public long departureOffset = Long.MAX_VALUE;
 
-/** Forgets the scheduler of an earlier term. */
+    /** Forgets the scheduler of an earlier term. */
     public void clearExecution() {
         laneIndex = 0;
         slot = NONE;
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;
         awaitsHeapSpace = false;
-liveTimers = null;
-departureOffset = Long.MAX_VALUE;
+        liveTimers = null;
+        proposedChanges = null;
+        departureOffset = Long.MAX_VALUE;
         timerWakeMs = Long.MAX_VALUE;
     }
 
     public int getLiveTimerCount() {
-return liveTimers == null ? 0 : liveTimers.getCount();
-}
+        return liveTimers == null ? 0 : liveTimers.getCount();
+    }
 
-public boolean hasUncommittedRuns() {
+    public boolean hasUncommittedRuns() {
         return executedOffset != proposedOffset;
     }
 }

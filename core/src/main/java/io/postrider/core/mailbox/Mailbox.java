@@ -33,14 +33,14 @@ public final class Mailbox extends MailboxHotFields {
     public int lastGroupId;
     public long lastTimerGeneration;
 
-/** The mailbox's clock minus its shard's. Between two shards it is the clock itself, which then stands still. */
-public long clockOffsetMs;
+    /** The mailbox's clock minus its shard's. Between two shards it is the clock itself, which then stands still. */
+    public long clockOffsetMs;
 
-/** Lets senders follow the last moves before timers expire. */
-public @Nullable TimerHold moveHold;
+    /** Lets senders follow the last moves before timers expire. */
+    public @Nullable TimerHold moveHold;
 
-/** Replaces {@link #moveHold} once the leader has refused messages. Not replicated. */
-public @Nullable TimerHold refusalHold;
+    /** Replaces {@link #moveHold} once the leader has refused messages. Not replicated. */
+    public @Nullable TimerHold refusalHold;
 
     public @Nullable String controller;
     /** The {@link SpecHash} of the creation, or 0 if it is unknown. */
@@ -53,8 +53,10 @@ public @Nullable TimerHold refusalHold;
     /** The last snapshot of this replica that needs nothing more from this mailbox. Not replicated. */
     public int snapshotNumber;
 
-    /** The undelivered bytes that the leader has counted in its node's budget. Not replicated. */
+    /** The bytes that the leader has counted in its node's budget. Not replicated. */
     public long chargedOutboxBytes;
+
+    public long chargedDeadLetterBytes;
 
     public Mailbox(long id, String name, MessageStore store) {
         super(id, store);
@@ -189,9 +191,13 @@ public @Nullable TimerHold refusalHold;
         return outboxBytes;
     }
 
-    /** Returns the size of the outbox and the dead letters. The groups pause while it exceeds the limit. */
+    /** Returns the size of the outbox and the dead letters.  */
     public long getUndeliveredBytes() {
-        return getOutboxBytes() + (diagnostics == null ? 0 : diagnostics.getDeadLetterBytes());
+        return getOutboxBytes() + getDeadLetterBytes();
+    }
+
+    public long getDeadLetterBytes() {
+        return diagnostics == null ? 0 : diagnostics.getDeadLetterBytes();
     }
 
     public List<DeadLetter> getDeadLetters() {

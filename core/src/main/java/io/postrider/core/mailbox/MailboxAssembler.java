@@ -58,8 +58,8 @@ public final class MailboxAssembler {
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
         mailbox.clockOffsetMs = header.clockOffsetMs();
-mailbox.moveHold = header.moveHold();
-mailbox.deleting = header.deleting();
+        mailbox.moveHold = header.moveHold();
+        mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();
         mailbox.hasCheckedDeletion = header.hasCheckedDeletion();

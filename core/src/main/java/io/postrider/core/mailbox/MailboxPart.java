@@ -36,7 +36,9 @@ public sealed interface MailboxPart {
             List<Subscription> subscriptions,
             List<PendingMove> moves,
             long specHash,
-            boolean hasCheckedDeletion, long clockOffsetMs, @Nullable TimerHold moveHold)
+            boolean hasCheckedDeletion,
+            long clockOffsetMs,
+            @Nullable TimerHold moveHold)
             implements MailboxPart {}
 
     @Tag(2)

@@ -110,7 +110,9 @@ public final class MailboxWriter {
                 mailbox.subscriptions,
                 mailbox.moves,
                 mailbox.specHash,
-                mailbox.hasCheckedDeletion, mailbox.clockOffsetMs, mailbox.moveHold));
+                mailbox.hasCheckedDeletion,
+                mailbox.clockOffsetMs,
+                mailbox.moveHold));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

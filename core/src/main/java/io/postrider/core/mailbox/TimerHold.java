@@ -6,32 +6,37 @@ package io.postrider.core.mailbox;
  * <p>Later delays merge into the second pair. They do not prolong the first, so timers expire under continual delays too.
  */
 public record TimerHold(long limitMs, long releaseMs, long nextLimitMs, long nextReleaseMs) {
-public static TimerHold of(long limitMs, long releaseMs) {
-return new TimerHold(limitMs, releaseMs, Long.MAX_VALUE, releaseMs);
-}
+    public static TimerHold of(long limitMs, long releaseMs) {
+        return new TimerHold(limitMs, releaseMs, Long.MAX_VALUE, releaseMs);
+    }
 
-/** Returns the time before which timers may expire at {@code nowMs}. */
-public long limitTime(long nowMs) {
-return Math.min(nowMs, Math.min(nowMs < releaseMs ? limitMs : nowMs, nowMs < nextReleaseMs ? nextLimitMs : nowMs));
-}
+    /** Returns the time before which timers may expire at {@code nowMs}. */
+    public long limitTime(long nowMs) {
+        return Math.min(
+                nowMs, Math.min(nowMs < releaseMs ? limitMs : nowMs, nowMs < nextReleaseMs ? nextLimitMs : nowMs));
+    }
 
-/** Returns the first release after {@code nowMs}, or the last one if all have passed. */
-public long findReleaseMs(long nowMs) {
-return nowMs < releaseMs ? releaseMs : nextReleaseMs;
-}
+    /** Returns the first release after {@code nowMs}, or the last one if all have passed. */
+    public long findReleaseMs(long nowMs) {
+        return nowMs < releaseMs ? releaseMs : nextReleaseMs;
+    }
 
-public TimerHold addHold(long nowMs, long newLimitMs, long newReleaseMs) {
-if (nowMs >= nextReleaseMs) {
-return of(newLimitMs, newReleaseMs);
-}
-long lastReleaseMs = Math.max(nextReleaseMs, newReleaseMs);
-return nowMs < releaseMs
-? new TimerHold(limitMs, releaseMs, Math.min(nextLimitMs, newLimitMs), lastReleaseMs)
-: new TimerHold(nextLimitMs, nextReleaseMs, newLimitMs, lastReleaseMs);
-}
+    public TimerHold addHold(long nowMs, long newLimitMs, long newReleaseMs) {
+        if (nowMs >= nextReleaseMs) {
+            return of(newLimitMs, newReleaseMs);
+        }
+        long lastReleaseMs = Math.max(nextReleaseMs, newReleaseMs);
+        return nowMs < releaseMs
+                ? new TimerHold(limitMs, releaseMs, Math.min(nextLimitMs, newLimitMs), lastReleaseMs)
+                : new TimerHold(nextLimitMs, nextReleaseMs, newLimitMs, lastReleaseMs);
+    }
 
-/** Adds {@code durationMs} to the releases after {@code fromMs}. */
-public TimerHold postponeReleases(long fromMs, long durationMs) {
-return new TimerHold(limitMs, releaseMs + (fromMs < releaseMs ? durationMs : 0), nextLimitMs, nextReleaseMs + (fromMs < nextReleaseMs ? durationMs : 0));
-}
+    /** Adds {@code durationMs} to the releases after {@code fromMs}. */
+    public TimerHold postponeReleases(long fromMs, long durationMs) {
+        return new TimerHold(
+                limitMs,
+                releaseMs + (fromMs < releaseMs ? durationMs : 0),
+                nextLimitMs,
+                nextReleaseMs + (fromMs < nextReleaseMs ? durationMs : 0));
+    }
 }

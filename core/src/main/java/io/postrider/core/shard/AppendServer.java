@@ -72,7 +72,8 @@ final class AppendServer {
         if (queuedBytes > MAX_QUEUED_BYTES) {
             proposeExcept(new Batch(runs, responder, leadership.clock.getNowMs()), _ -> Reason.THROTTLED);
         } else {
-            (role == Role.NODE ? outboxBatches : clientBatches).add(new Batch(runs, responder, leadership.clock.getNowMs()));
+            (role == Role.NODE ? outboxBatches : clientBatches)
+                    .add(new Batch(runs, responder, leadership.clock.getNowMs()));
             queuedBytes += runs.length();
             admitBatches();
         }
@@ -119,13 +120,14 @@ final class AppendServer {
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
             admission.request();
-}
-leadership.clock.setOldestQueuedMs(Math.min(getFirstArrivalMs(outboxBatches), getFirstArrivalMs(clientBatches)));
-}
+        }
+        leadership.clock.setOldestQueuedMs(
+                Math.min(getFirstArrivalMs(outboxBatches), getFirstArrivalMs(clientBatches)));
+    }
 
-private static long getFirstArrivalMs(ArrayDeque<Batch> batches) {
-return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().arrivalMs();
-}
+    private static long getFirstArrivalMs(ArrayDeque<Batch> batches) {
+        return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().arrivalMs();
+    }
 
     /**
      * A lagging follower narrows the window. That slows a quorum which competes with it for a disk or cores, before it has to
@@ -181,7 +183,7 @@ return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().arrivalMs();
                 refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {
                 leadership.state.listener.onMessagesRefused(mailbox);
-// Applied state is committed, so this acknowledges a retransmission of saved messages.
+                // Applied state is committed, so this acknowledges a retransmission of saved messages.
                 Channel channel =
                         mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
                 refusals.add(new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));

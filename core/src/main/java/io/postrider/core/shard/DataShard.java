@@ -1,6 +1,5 @@
 package io.postrider.core.shard;
 
-import java.util.concurrent.TimeUnit;
 import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,8 @@ public final class DataShard implements ShardService {
     private @Nullable ReplicatedLog log;
     private @Nullable ShardLeader leader;
     private long checkpointIndex;
-private long lastAppliedNs;
-private boolean hasLed;
+    private long lastAppliedNs;
+    private boolean hasLed;
 
     public DataShard(ShardContext context) {
         this.context = context;
@@ -55,10 +55,10 @@ private boolean hasLed;
                 ? attached
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of());
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
-lastAppliedNs = context.loop().getNanoTime();
-if (leader != null) {
-leader.onEntryApplied();
-}
+        lastAppliedNs = context.loop().getNanoTime();
+        if (leader != null) {
+            leader.onEntryApplied();
+        }
         if (proposal.entry().isCheckpoint()) {
             checkpointIndex = index;
         }
@@ -72,9 +72,10 @@ leader.onEntryApplied();
     @Override
     public void onLeadershipAcquired(long term) {
         long idleMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - lastAppliedNs);
-leader = new ShardLeader(new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs), !hasLed);
+        leader = new ShardLeader(
+                new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs), !hasLed);
         state.listener = leader;
-hasLed = true;
+        hasLed = true;
     }
 
     @Override
@@ -118,7 +119,7 @@ hasLed = true;
 
     @Override
     public SnapshotSink beginRestore() {
-lastAppliedNs = context.loop().getNanoTime();
+        lastAppliedNs = context.loop().getNanoTime();
         state.store.clear();
         state = new ShardState(context.shardId(), state.store);
         applier = new CommandApplier(state);

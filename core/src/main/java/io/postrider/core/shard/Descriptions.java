@@ -57,9 +57,12 @@ final class Descriptions {
                 group.getName(),
                 state,
                 backlog,
-                group.getLatestDefinition().codeHash(),
+                group.definition.codeHash(),
                 group.briefcase == null ? 0 : group.briefcase.getByteCount(),
-                group.error);
+                group.error,
+                group.getReplacements().isEmpty()
+                        ? null
+                        : group.getLatestDefinition().codeHash());
     }
 
     private static List<SiteTraffic> sumTraffic(Mailbox mailbox) {

@@ -47,7 +47,8 @@ final class EntryBuffer {
     /** A log entry with the receivers of its commands' responses. */
     record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {
         Proposal withTime(long timeMs, long clockMs) {
-            return new Proposal(new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint(), clockMs), callbacks);
+            return new Proposal(
+                    new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint(), clockMs), callbacks);
         }
     }
 
@@ -69,7 +70,9 @@ final class EntryBuffer {
         boolean isCpuScarce = nearPeak || (pacedFlush.isRequested() && leadership.isCoreBusy());
         boolean isPaced = isCpuScarce
                 ? !(command instanceof Command.MoveCommand)
-                : command instanceof Command.AppendRuns || command instanceof Command.Commit || command instanceof Command.Tick;
+                : command instanceof Command.AppendRuns
+                        || command instanceof Command.RunCommand
+                        || command instanceof Command.Tick;
         boolean isFlushPending = pacedFlush.isRequested() || busyFlush.isRequested();
         if (!isPaced
                 || !isFlushPending

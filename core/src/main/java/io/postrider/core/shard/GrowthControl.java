@@ -1,8 +1,5 @@
 package io.postrider.core.shard;
 
-import io.postrider.core.handler.Effect;
-import io.postrider.core.handler.TaskResult;
-import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -11,9 +8,8 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the node's {@link HeapBudget} to the channels, subscriptions, timers and outboxes of one shard. */
@@ -65,27 +61,41 @@ final class GrowthControl {
     }
 
     /** Returns null if a group may change its number of timers to {@code count}, and otherwise the error message. */
-@Nullable String reserveTimers(int previousCount, int count) {
-if (count == previousCount) {
-return null;
-}
-String reason = count > Math.max(previousCount, MAX_TIMER_COUNT) ? "the limit is " + MAX_TIMER_COUNT : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
-return reason == null ? null : "the group cannot have " + count + " timers: " + reason;
-}
-
-    /** Returns the size of the outbox and the dead letters above which the groups of a mailbox pause. */
-    long getOutboxLimitBytes() {
-        return Math.min(maxOutboxBytes, Math.max(MIN_OUTBOX_BYTES, budget.getMaxOutboxBytes()));
+    @Nullable
+    String reserveTimers(int previousCount, int count) {
+        if (count == previousCount) {
+            return null;
+        }
+        String reason = count > Math.max(previousCount, MAX_TIMER_COUNT)
+                ? "the limit is " + MAX_TIMER_COUNT
+                : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
+        return reason == null ? null : "the group cannot have " + count + " timers: " + reason;
     }
 
-    boolean isPaused(Mailbox mailbox) {
-        long byteCount = mailbox.getUndeliveredBytes();
-        return byteCount > maxOutboxBytes || (byteCount > MIN_OUTBOX_BYTES && byteCount > getOutboxLimitBytes());
+    /** A full outbox pauses all groups of its mailbox. Dead letters pause only the group that caused them. */
+    boolean isPaused(Group group) {
+        return isOutboxFull(group.mailbox) || hasTooManyDeadLetters(group);
+    }
+
+    boolean hasPausedGroup(Mailbox mailbox) {
+        return isOutboxFull(mailbox)
+                || (mailbox.diagnostics != null && Arrays.stream(mailbox.groups).anyMatch(this::hasTooManyDeadLetters));
+    }
+
+    /** Returns the reason for {@link #hasPausedGroup}. */
+    String describePause(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (hasTooManyDeadLetters(group) && !isOutboxFull(mailbox)) {
+                return "the dead letters of group '" + group.getName() + "' have "
+                        + describeExcess(getDeadLetterBytes(group), budget.getMaxDeadLetterBytes());
+            }
+        }
+        return "the outbox has " + describeExcess(mailbox.getOutboxBytes(), budget.getMaxOutboxBytes());
     }
 
     /** Schedules a paused mailbox again later, because its limit rises when the outboxes of other mailboxes drain. */
     void recordPause(Mailbox mailbox) {
-        if (mailbox.getUndeliveredBytes() <= maxOutboxBytes) {
+        if (mailbox.getOutboxBytes() <= maxOutboxBytes) {
             pausedMailboxes.put(mailbox.id, mailbox);
             pauseCheck.request();
         }
@@ -103,19 +113,47 @@ return reason == null ? null : "the group cannot have " + count + " timers: " + 
     }
 
     void onMailboxChanged(Mailbox mailbox) {
-        chargeOutbox(mailbox, mailbox.getUndeliveredBytes());
+        chargeQuotas(mailbox, mailbox.getOutboxBytes(), mailbox.getDeadLetterBytes());
     }
 
     void onMailboxRemoved(Mailbox mailbox) {
-        chargeOutbox(mailbox, 0);
+        chargeQuotas(mailbox, 0, 0);
         pausedMailboxes.remove(mailbox.id);
     }
 
-    private void chargeOutbox(Mailbox mailbox, long byteCount) {
-        if (byteCount != mailbox.chargedOutboxBytes) {
-            budget.outboxes.addUsedBytes(byteCount - mailbox.chargedOutboxBytes);
-            mailbox.chargedOutboxBytes = byteCount;
+    private void chargeQuotas(Mailbox mailbox, long outboxBytes, long deadLetterBytes) {
+        if (outboxBytes != mailbox.chargedOutboxBytes) {
+            budget.outboxes.addUsedBytes(outboxBytes - mailbox.chargedOutboxBytes);
+            mailbox.chargedOutboxBytes = outboxBytes;
         }
+        if (deadLetterBytes != mailbox.chargedDeadLetterBytes) {
+            budget.deadLetters.addUsedBytes(deadLetterBytes - mailbox.chargedDeadLetterBytes);
+            mailbox.chargedDeadLetterBytes = deadLetterBytes;
+        }
+    }
+
+    private boolean isOutboxFull(Mailbox mailbox) {
+        long byteCount = mailbox.getOutboxBytes();
+        return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxOutboxBytes());
+    }
+
+    private boolean hasTooManyDeadLetters(Group group) {
+        long byteCount = getDeadLetterBytes(group);
+        return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxDeadLetterBytes());
+    }
+
+    private static long getDeadLetterBytes(Group group) {
+        return group.mailbox.diagnostics == null ? 0 : group.mailbox.diagnostics.getDeadLetterBytes(group.getName());
+    }
+
+    private long getLimitBytes(long shareBytes) {
+        return Math.min(maxOutboxBytes, Math.max(MIN_OUTBOX_BYTES, shareBytes));
+    }
+
+    private String describeExcess(long byteCount, long shareBytes) {
+        long limitBytes = getLimitBytes(shareBytes);
+        return byteCount + " bytes; "
+                + (limitBytes == maxOutboxBytes ? "maxOutboxBytes is " : "the node's heap allows ") + limitBytes;
     }
 
     private void checkPausedMailboxes() {
@@ -138,6 +176,4 @@ return reason == null ? null : "the group cannot have " + count + " timers: " + 
                         "mailbox '" + mailbox.name + "' has " + count + " " + kind + " and no space for another: "
                                 + reason);
     }
-
-    
 }

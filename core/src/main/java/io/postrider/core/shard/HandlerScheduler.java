@@ -1,18 +1,18 @@
 package io.postrider.core.shard;
 
-import io.postrider.protocol.model.Handler;
-import io.postrider.core.mailbox.TimerChange;
-import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,7 +30,7 @@ final class HandlerScheduler {
 
     final TimerDriver timers;
 
-private final Leadership leadership;
+    private final Leadership leadership;
     private final OutboxDriver outboxes;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
@@ -42,7 +42,7 @@ private final Leadership leadership;
     private List<Mailbox> changedMailboxes = new ArrayList<>();
 
     HandlerScheduler(Leadership leadership, OutboxDriver outboxes, TimerDriver timers) {
-this.timers = timers;
+        this.timers = timers;
         this.outboxes = outboxes;
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
@@ -74,14 +74,22 @@ this.timers = timers;
     void resetGroup(Group group) {
         group.proposedOffset = group.cursor;
         group.proposedVersion = group.version;
-rollBack(group);
-timers.resetGroup(group);
+        group.proposedFailureCount = group.failureCount;
+        group.discardProposedChanges();
+        rollBack(group);
+        timers.resetGroup(group);
+    }
+
+    /** Abandons a slow run, so that the group's new code does not wait for it or for those of other groups. */
+    void returnToSharedLane(Group group) {
+        changeLane(group, LanePolicy.SHARED_LANE);
+        group.runLimit = 0;
     }
 
     void removeGroup(Group group) {
         rollBack(group);
         timers.removeGroup(group);
-group.removed = true;
+        group.removed = true;
         dispatch.request();
     }
 
@@ -113,6 +121,7 @@ group.removed = true;
             Mailbox mailbox = mailboxes[index];
             mailbox.scheduled = false;
             for (Group group : mailbox.groups) {
+                group.releaseAppliedChanges();
                 if (group.hasWork()) {
                     selectLane(group).enqueue(group, Lane.Priority.NORMAL);
                 }
@@ -137,7 +146,7 @@ group.removed = true;
         lanePolicy.recordBatch(lane);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         long nowMs = leadership.clock.getNowMs();
-int resultIndex = 0;
+        int resultIndex = 0;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
             if (taskIndex % Prefetcher.BATCH_SIZE == 0) {
                 prefetcher.prefetchGroupFields(lane.taskGroups, taskIndex);
@@ -155,17 +164,22 @@ int resultIndex = 0;
     }
 
     private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result, long nowMs) {
-switch (result) {
-case null -> deferCommit(lane, group, task, List.of(), nowMs);
-case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
-case TaskResult.Committed committed -> {
-List<Effect> effects = completeRuns(lane, group, task, committed.completedCount(), committed.effects(), nowMs);
-if (effects != null) {
-proposeCommit(group, task.handler.consumesEvent() ? Handler.MESSAGE : task.handler, committed.briefcase(), effects);
-changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
-}
-}
-case TaskResult.Deferred _ -> {}
+        switch (result) {
+            case null -> deferCommit(lane, group, task, List.of(), nowMs);
+            case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
+            case TaskResult.Committed committed -> {
+                List<Effect> effects =
+                        completeRuns(lane, group, task, committed.completedCount(), committed.effects(), nowMs);
+                if (effects != null) {
+                    proposeCommit(
+                            group,
+                            task.handler.consumesEvent() ? Handler.MESSAGE : task.handler,
+                            committed.briefcase(),
+                            effects);
+                    changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
+                }
+            }
+            case TaskResult.Deferred _ -> {}
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);
                 rollBack(group);
@@ -183,37 +197,43 @@ case TaskResult.Deferred _ -> {}
     }
 
     private void deferCommit(Lane lane, Group group, WorkBatch.Task task, List<Effect> timerEffects, long nowMs) {
-if (completeRuns(lane, group, task, task.runCount, timerEffects, nowMs) != null) {
-commitTimer.addGroup(group);
-}
-}
+        if (completeRuns(lane, group, task, task.runCount, timerEffects, nowMs) != null) {
+            commitTimer.addGroup(group);
+        }
+    }
 
-/** Advances the group and its timers. Returns the other effects, or null if the task fails for lack of space for timers. */
-private @Nullable List<Effect> completeRuns(Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
-int previousTimerCount = group.getLiveTimerCount();
-LiveTimers expiring = task.handler == Handler.TIMER ? group.liveTimers : null;
-if (expiring != null) {
-timers.completeExpirations(group, task.timerNames.subList(0, runCount));
-}
-List<Effect> otherEffects = timers.applyEffects(group, effects, nowMs);
-String refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
-if (refusal != null) {
-handleFailure(lane, group, task, new TaskResult.Failed(0, task.runCount, refusal, ""));
-return null;
-}
-if (expiring != null) {
-group.executedOffset += expiring.hasExpiration() ? 0 : 1;
-} else if (task.handler.consumesEvent()) {
-group.executedOffset += runCount;
-}
-leadership.counters.handlerRuns += runCount;
-LanePolicy.adjustRunLimit(group, task, runCount);
-return otherEffects;
-}
+    /** Advances the group and its timers. Returns the other effects, or null if the task fails for lack of space for timers. */
+    private @Nullable List<Effect> completeRuns(
+            Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
+        int previousTimerCount = group.getLiveTimerCount();
+        LiveTimers expiring = task.handler == Handler.TIMER ? group.liveTimers : null;
+        if (expiring != null) {
+            timers.completeExpirations(group, task.timerNames.subList(0, runCount));
+        }
+        List<Effect> otherEffects = timers.applyEffects(group, effects, nowMs);
+        String refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
+        if (refusal != null) {
+            handleFailure(lane, group, task, new TaskResult.Failed(0, task.runCount, refusal, ""));
+            return null;
+        }
+        if (expiring != null) {
+            group.executedOffset += expiring.hasExpiration() ? 0 : 1;
+        } else if (task.handler.consumesEvent()) {
+            group.executedOffset += runCount;
+        }
+        leadership.counters.handlerRuns += runCount;
+        LanePolicy.adjustRunLimit(group, task, runCount);
+        return otherEffects;
+    }
 
-private void proposeCommit(Group group, Handler handler, @Nullable BriefcaseChange briefcase, List<Effect> effects) {
-group.proposedOffset = group.executedOffset;
-List<TimerChange> timerChanges = group.liveTimers == null ? List.of() : group.liveTimers.takeChanges();
+    private void proposeCommit(
+            Group group, Handler handler, @Nullable BriefcaseChange briefcase, List<Effect> effects) {
+        group.proposedOffset = group.executedOffset;
+        group.proposedFailureCount = 0;
+        if (briefcase != null) {
+            group.recordProposedChange(briefcase);
+        }
+        List<TimerChange> timerChanges = group.liveTimers == null ? List.of() : group.liveTimers.takeChanges();
         long byteCount = briefcase == null ? 0 : Briefcase.measureChange(briefcase);
         for (int index = 0; index < effects.size(); index++) {
             byteCount += effects.get(index) instanceof Effect.Send send
@@ -222,9 +242,10 @@ List<TimerChange> timerChanges = group.liveTimers == null ? List.of() : group.li
         }
         leadership.propose(
                 new Command.Commit(
-                        allocateRunId(group), handler, group.proposedOffset, briefcase, effects, timerChanges), byteCount + 32L * timerChanges.size(),
+                        allocateRunId(group), handler, group.proposedOffset, briefcase, effects, timerChanges),
+                byteCount + 32L * timerChanges.size(),
                 null);
-        
+
         leadership.counters.commits++;
         if (!effects.isEmpty()) {
             outboxes.onCommitProposed(group.mailbox, effects.getFirst());
@@ -237,17 +258,28 @@ List<TimerChange> timerChanges = group.liveTimers == null ? List.of() : group.li
         int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
         if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
             if (!leadership.growth.postponeFailure(group)) {
-                leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack()));
+                proposeFailure(group, task.handler, failed);
             }
             leadership.counters.handlerFailures++;
         } else {
             // All runs of a timer task belong to one event.
-long failedOffset = group.executedOffset + (task.handler == Handler.TIMER ? 0 : precedingRunCount);
-group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
-group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
+            long failedOffset = group.executedOffset + (task.handler == Handler.TIMER ? 0 : precedingRunCount);
+            group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
+            group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
         }
         lanePolicy.recordFailure(group, lane);
         rollBack(group);
+    }
+
+    private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed) {
+        boolean isLastAttempt = ++group.proposedFailureCount >= Group.MAX_ATTEMPTS;
+        if (isLastAttempt && handler == Handler.MESSAGE && group.skipsFailingEvents()) {
+            leadership.propose(new Command.SkipMessage(allocateRunId(group), failed.message(), failed.stack()));
+            group.proposedOffset++;
+            group.proposedFailureCount = 0;
+        } else {
+            leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack(), handler));
+        }
     }
 
     private static Command.RunId allocateRunId(Group group) {
@@ -264,7 +296,7 @@ group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
 
     private void rollBack(Group group) {
         lanes[group.laneIndex].unload(group);
-timers.rollBack(group);
+        timers.rollBack(group);
         group.runningLaneIndex = Group.NONE;
         group.executedOffset = group.proposedOffset;
     }

@@ -96,8 +96,7 @@ final class Lane {
         unload(group);
         loadedBytes += group.briefcase == null ? 0 : group.briefcase.getByteCount();
         group.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
-        batch.loads.add(new WorkBatch.Load(
-                group.slot, group.mailbox.name, definition, group.briefcase == null ? null : group.briefcase.read()));
+        batch.loads.add(new WorkBatch.Load(group.slot, group.mailbox.name, definition, group.readProposedBriefcase()));
     }
 
     void unload(Group group) {

@@ -37,7 +37,7 @@ final class Leadership {
     Runnable beforeUnpacedEntry = () -> {};
 
     final GrowthControl growth;
-final ShardClock clock;
+    final ShardClock clock;
 
     private final Set<Call> calls = new LinkedHashSet<>();
     private final EntryBuffer entries;
@@ -55,14 +55,15 @@ final ShardClock clock;
         }
     }
 
-    Leadership(ShardContext context, ShardState state, ReplicatedLog log, long term, ShardCounters counters, long idleMs) {
+    Leadership(
+            ShardContext context, ShardState state, ReplicatedLog log, long term, ShardCounters counters, long idleMs) {
         this.context = context;
         this.state = state;
         this.log = log;
         this.term = term;
         this.counters = counters;
         clock = new ShardClock(this, idleMs);
-growth = new GrowthControl(this);
+        growth = new GrowthControl(this);
         entries = new EntryBuffer(this);
     }
 

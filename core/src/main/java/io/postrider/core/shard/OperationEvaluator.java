@@ -139,7 +139,7 @@ final class OperationEvaluator {
     }
 
     private boolean isPaused(Group group) {
-        return group.cursor == group.getStartedOffset() && leadership.growth.isPaused(group.mailbox);
+        return group.cursor == group.getStartedOffset() && leadership.growth.isPaused(group);
     }
 
     private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {

@@ -14,11 +14,8 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +54,7 @@ final class OutgoingMove {
     private long reservationId;
     private int roundCount;
     private long roundStartMs;
-private long lastHandlerWaitMs;
+    private long lastHandlerWaitMs;
     private boolean areAppendsApplied;
     private @Nullable Cancellable drainTimer;
 
@@ -76,8 +73,8 @@ private long lastHandlerWaitMs;
         moveId = mailbox.moveId;
         destinationShardId = mailbox.moves.getFirst().move().destinationShardId();
         startMs = leadership.getMonotonicMs();
-lastHandlerWaitMs = startMs;
-handlerWait = new HandlerWait(mailbox);
+        lastHandlerWaitMs = startMs;
+        handlerWait = new HandlerWait(mailbox);
     }
 
     String getPhaseName() {
@@ -139,12 +136,12 @@ handlerWait = new HandlerWait(mailbox);
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
         } else if (!handlerWait.tryStopGroups(leadership.getMonotonicMs() - startMs)) {
-lastHandlerWaitMs = leadership.getMonotonicMs();
-} else if (isLinkSlow && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
-startDraining();
-} else {
-proposeDeparture();
-}
+            lastHandlerWaitMs = leadership.getMonotonicMs();
+        } else if (isLinkSlow && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
+            startDraining();
+        } else {
+            proposeDeparture();
+        }
     }
 
     /** Returns whether new messages should wait for the departure, while the handlers consume the accepted ones. */
@@ -186,7 +183,8 @@ proposeDeparture();
         phase = Phase.DEPARTING;
         // The destination would repeat unconfirmed sends before it could deliver a new one.
         driver.outboxes.proposeConfirmations();
-        leadership.propose(new Command.Depart(mailbox.id, moveId, reservationId, driver.scheduler.timers.prepareDeparture(mailbox)));
+        leadership.propose(new Command.Depart(
+                mailbox.id, moveId, reservationId, driver.scheduler.timers.prepareDeparture(mailbox)));
         stopDraining();
     }
 
@@ -211,7 +209,7 @@ proposeDeparture();
         phase = Phase.ABORTING;
         stopDraining();
         handlerWait.releaseGroups();
-reservation.cancel();
+        reservation.cancel();
         stallCheck.cancel();
         if (transfer != null) {
             transfer.cancel();
@@ -229,10 +227,8 @@ reservation.cancel();
         }
     }
 
-    
-
     private void checkProgress() {
-        
+
         advance();
         if (phase == Phase.DEPARTING) {
             return;

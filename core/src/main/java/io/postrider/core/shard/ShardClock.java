@@ -2,105 +2,110 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.state.ShardState;
+
 /**
  * The monotonic time of a shard, and its watermark: the time before which senders could deliver all that they sent.
  *
  * <p>Timers expire by the watermark, so a delay in the cluster does not make a device look silent. See journal/timers.md.
  */
 final class ShardClock {
-/** A shorter delay counts as ordinary latency. */
-private static final int TOLERATED_DELAY_MS = 100;
+    /** A shorter delay counts as ordinary latency. */
+    private static final int TOLERATED_DELAY_MS = 100;
 
-/** After this time without progress, senders may be searching for a leader or waiting to retransmit. */
-private static final int MIN_OUTAGE_MS = 200;
+    /** After this time without progress, senders may be searching for a leader or waiting to retransmit. */
+    private static final int MIN_OUTAGE_MS = 200;
 
-// Senders search less often as an outage goes on.
-private static final int MIN_OUTAGE_HOLD_MS = 2000;
-private static final int MAX_OUTAGE_HOLD_MS = 6000;
+    // Senders search less often as an outage goes on.
+    private static final int MIN_OUTAGE_HOLD_MS = 2000;
+    private static final int MAX_OUTAGE_HOLD_MS = 6000;
 
-private final Leadership leadership;
-private final long offsetMs;
-private TimerHold hold;
+    private final Leadership leadership;
+    private final long offsetMs;
+    private TimerHold hold;
 
-/** Every batch that reached this leader before this time is in the log. */
-private long confirmedMs;
+    /** Every batch that reached this leader before this time is in the log. */
+    private long confirmedMs;
 
-private long oldestQueuedMs = Long.MAX_VALUE;
-private long lastDelayEndMs;
-private long acceptedMessageCount;
-private long lastMessageMs;
+    private long oldestQueuedMs = Long.MAX_VALUE;
+    private long lastDelayEndMs;
+    private long acceptedMessageCount;
+    private long lastMessageMs;
 
-/** A decaying maximum of the time between entries with messages. */
-private long messageGapMs;
+    /** A decaying maximum of the time between entries with messages. */
+    private long messageGapMs;
 
-/** Continues the clock of the last entry, which this replica applied {@code idleMs} ago. */
-ShardClock(Leadership leadership, long idleMs) {
-this.leadership = leadership;
-ShardState state = leadership.state;
-long wallClockMs = leadership.context.loop().getWallClockMs();
-long nowMs = state.clockMs == 0 ? wallClockMs : state.clockMs + idleMs;
-offsetMs = nowMs - leadership.getMonotonicMs();
-// Only the wall clock spans a restart. An error in it merely changes the length of this hold.
-long outageMs = Math.max(idleMs, wallClockMs - state.timeMs);
-long holdMs = state.getMailboxes().isEmpty() ? 0 : computeOutageHoldMs(outageMs);
-hold = TimerHold.of(0, nowMs + holdMs);
-acceptedMessageCount = leadership.counters.acceptedMessages;
-}
+    /** Continues the clock of the last entry, which this replica applied {@code idleMs} ago. */
+    ShardClock(Leadership leadership, long idleMs) {
+        this.leadership = leadership;
+        ShardState state = leadership.state;
+        long wallClockMs = leadership.context.loop().getWallClockMs();
+        long nowMs = state.clockMs == 0 ? wallClockMs : state.clockMs + idleMs;
+        offsetMs = nowMs - leadership.getMonotonicMs();
+        // Only the wall clock spans a restart. An error in it merely changes the length of this hold.
+        long outageMs = Math.max(idleMs, wallClockMs - state.timeMs);
+        long holdMs = state.getMailboxes().isEmpty() ? 0 : computeOutageHoldMs(outageMs);
+        hold = TimerHold.of(0, nowMs + holdMs);
+        acceptedMessageCount = leadership.counters.acceptedMessages;
+    }
 
-long getNowMs() {
-return leadership.getMonotonicMs() + offsetMs;
-}
+    long getNowMs() {
+        return leadership.getMonotonicMs() + offsetMs;
+    }
 
-long getConfirmedMs() {
-return confirmedMs;
-}
+    long getConfirmedMs() {
+        return confirmedMs;
+    }
 
-long getWatermarkMs() {
-return hold.limitTime(confirmedMs);
-}
+    long getWatermarkMs() {
+        return hold.limitTime(confirmedMs);
+    }
 
-TimerHold getHold() {
-return hold;
-}
+    TimerHold getHold() {
+        return hold;
+    }
 
-/** The watermark follows committed entries, because an isolated leader cannot tell that senders are waiting. */
-void onEntryApplied(long proposedMs) {
-recordDelay(proposedMs);
-confirmedMs = Math.max(confirmedMs, Math.min(proposedMs, oldestQueuedMs));
-if (acceptedMessageCount != leadership.counters.acceptedMessages) {
-acceptedMessageCount = leadership.counters.acceptedMessages;
-messageGapMs = lastMessageMs == 0 ? 0 : Math.max(messageGapMs * 7 / 8, proposedMs - lastMessageMs);
-lastMessageMs = proposedMs;
-}
-}
+    /** The watermark follows committed entries, because an isolated leader cannot tell that senders are waiting. */
+    void onEntryApplied(long proposedMs) {
+        recordDelay(proposedMs);
+        confirmedMs = Math.max(confirmedMs, Math.min(proposedMs, oldestQueuedMs));
+        if (acceptedMessageCount != leadership.counters.acceptedMessages) {
+            acceptedMessageCount = leadership.counters.acceptedMessages;
+            messageGapMs = lastMessageMs == 0 ? 0 : Math.max(messageGapMs * 7 / 8, proposedMs - lastMessageMs);
+            lastMessageMs = proposedMs;
+        }
+    }
 
-/** Returns whether a stream of messages has just stopped. Only an entry can show whether this leader is isolated. */
-boolean hasTrafficStopped(long nowMs) {
-return lastMessageMs == leadership.state.clockMs && nowMs - lastMessageMs > TOLERATED_DELAY_MS / 2 + 2 * messageGapMs;
-}
+    /** Returns whether a stream of messages has just stopped. Only an entry can show whether this leader is isolated. */
+    boolean hasTrafficStopped(long nowMs) {
+        return lastMessageMs == leadership.state.clockMs
+                && nowMs - lastMessageMs > TOLERATED_DELAY_MS / 2 + 2 * messageGapMs;
+    }
 
-/** Sets the arrival time of the oldest batch that awaits admission, or {@link Long#MAX_VALUE} if none does. */
-void setOldestQueuedMs(long arrivalMs) {
-if (arrivalMs > oldestQueuedMs) {
-recordDelay(oldestQueuedMs);
-}
-oldestQueuedMs = arrivalMs;
-}
+    /** Sets the arrival time of the oldest batch that awaits admission, or {@link Long#MAX_VALUE} if none does. */
+    void setOldestQueuedMs(long arrivalMs) {
+        if (arrivalMs > oldestQueuedMs) {
+            recordDelay(oldestQueuedMs);
+        }
+        oldestQueuedMs = arrivalMs;
+    }
 
-/** Records that work of this leader has waited from {@code startMs} until now, so that senders may have waited too. */
-void recordDelay(long startMs) {
-long nowMs = getNowMs();
-long delayMs = nowMs - startMs;
-if (delayMs > TOLERATED_DELAY_MS) {
-long blockedMs = nowMs - Math.max(startMs, lastDelayEndMs);
-long holdMs = blockedMs >= MIN_OUTAGE_MS ? computeOutageHoldMs(blockedMs) : Math.min(2 * delayMs, MIN_OUTAGE_HOLD_MS);
-// Senders need round trips to catch up, so a slow one counts toward earlier holds like an ordinary one.
-hold = hold.postponeReleases(confirmedMs, blockedMs * (delayMs - TOLERATED_DELAY_MS) / delayMs).addHold(confirmedMs, confirmedMs, nowMs + holdMs);
-lastDelayEndMs = nowMs;
-}
-}
+    /** Records that work of this leader has waited from {@code startMs} until now, so that senders may have waited too. */
+    void recordDelay(long startMs) {
+        long nowMs = getNowMs();
+        long delayMs = nowMs - startMs;
+        if (delayMs > TOLERATED_DELAY_MS) {
+            long blockedMs = nowMs - Math.max(startMs, lastDelayEndMs);
+            long holdMs = blockedMs >= MIN_OUTAGE_MS
+                    ? computeOutageHoldMs(blockedMs)
+                    : Math.min(2 * delayMs, MIN_OUTAGE_HOLD_MS);
+            // Senders need round trips to catch up, so a slow one counts toward earlier holds like an ordinary one.
+            hold = hold.postponeReleases(confirmedMs, blockedMs * (delayMs - TOLERATED_DELAY_MS) / delayMs)
+                    .addHold(confirmedMs, confirmedMs, nowMs + holdMs);
+            lastDelayEndMs = nowMs;
+        }
+    }
 
-private static long computeOutageHoldMs(long outageMs) {
-return Math.clamp(outageMs / 2, MIN_OUTAGE_HOLD_MS, MAX_OUTAGE_HOLD_MS);
-}
+    private static long computeOutageHoldMs(long outageMs) {
+        return Math.clamp(outageMs / 2, MIN_OUTAGE_HOLD_MS, MAX_OUTAGE_HOLD_MS);
+    }
 }

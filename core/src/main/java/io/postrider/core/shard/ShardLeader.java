@@ -3,7 +3,6 @@ package io.postrider.core.shard;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
-import io.postrider.core.mailbox.Timer;
 import io.postrider.core.state.ChannelClosure;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
@@ -37,13 +36,14 @@ final class ShardLeader implements ShardListener {
     private final Reconciler resolver;
 
     /** {@code isRestarted} means that this replica has not led since it started. */
-ShardLeader(Leadership leadership, boolean isRestarted) {
+    ShardLeader(Leadership leadership, boolean isRestarted) {
         this.leadership = leadership;
-        leadership.propose(new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted));
+        leadership.propose(
+                new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted));
         outboxes = new OutboxDriver(leadership);
         timers = new TimerDriver(leadership);
-scheduler = new HandlerScheduler(leadership, outboxes, timers);
-        
+        scheduler = new HandlerScheduler(leadership, outboxes, timers);
+
         cleanup = new CleanupDriver(leadership);
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
@@ -67,9 +67,9 @@ scheduler = new HandlerScheduler(leadership, outboxes, timers);
             mailbox.scheduled = false;
             mailbox.watched = false;
             mailbox.changeTracker = null;
-for (Group group : mailbox.groups) {
-group.clearExecution();
-}
+            for (Group group : mailbox.groups) {
+                group.clearExecution();
+            }
             leadership.growth.onMailboxRemoved(mailbox);
             outboxes.onMailboxRemoved(mailbox);
         }
@@ -77,10 +77,10 @@ group.clearExecution();
     }
 
     void onEntryApplied() {
-timers.onEntryApplied(leadership.state.clockMs);
-}
+        timers.onEntryApplied(leadership.state.clockMs);
+    }
 
-void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
+    void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
             case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
             case DataRequest.GetReport _, DataRequest.Reconcile _, DataRequest.ReclaimNames _ -> Role.OPERATOR;
@@ -167,19 +167,22 @@ void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
     @Override
     public void onGroupReset(Group group) {
         scheduler.resetGroup(group);
-        
+    }
+
+    @Override
+    public void onReplacementDue(Group group) {
+        scheduler.returnToSharedLane(group);
     }
 
     @Override
     public void onGroupRemoved(Group group) {
         scheduler.removeGroup(group);
-        
     }
 
     @Override
     public void onMessagesRefused(Mailbox mailbox) {
-timers.onMessagesRefused(mailbox);
-}
+        timers.onMessagesRefused(mailbox);
+    }
 
     @Override
     public void onSendQueued(Mailbox mailbox, Route route) {

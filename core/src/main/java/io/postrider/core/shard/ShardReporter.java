@@ -133,7 +133,7 @@ final class ShardReporter {
                 || !mailbox.getDeadLetters().isEmpty()
                 || mailbox.inbox.getByteCount() >= backlogWarningBytes
                 || isBacklogAboveShare(mailbox)
-                || growth.isPaused(mailbox);
+                || growth.hasPausedGroup(mailbox);
     }
 
     private boolean isBacklogAboveShare(Mailbox mailbox) {
@@ -171,16 +171,12 @@ final class ShardReporter {
                     "the backlog has " + mailbox.inbox.getEventCount() + " messages; the node's heap allows "
                             + maxBacklogCount));
         }
-        if (growth.isPaused(mailbox)) {
+        if (growth.hasPausedGroup(mailbox)) {
             problems.add(describePause(mailbox));
         }
     }
 
     private Problem describePause(Mailbox mailbox) {
-        long limitBytes = growth.getOutboxLimitBytes();
-        String limitText = limitBytes == leadership.context.getLimits().maxOutboxBytes()
-                ? "maxOutboxBytes is "
-                : "the node's heap allows ";
         String refusal = mailbox.getRoutes().stream()
                 .filter(route -> route.sender instanceof RouteSender sender && sender.isRefused())
                 .max(Comparator.comparingInt(route -> route.entries.size()))
@@ -190,8 +186,7 @@ final class ShardReporter {
                 Problem.Kind.BACKLOG_NEAR_LIMIT,
                 mailbox.name,
                 "",
-                "handlers are paused: the outbox and dead letters have " + mailbox.getUndeliveredBytes() + " bytes; "
-                        + limitText + limitBytes + refusal);
+                "handlers are paused: " + growth.describePause(mailbox) + refusal);
     }
 
     /** Attributes the messages since the last sample to this mailbox. Random intervals avoid aliasing. */

@@ -25,7 +25,7 @@ final class TaskPlanner {
     private final int commitEventCount;
     private final long commitBytes;
     private final GrowthControl growth;
-private final ShardClock clock;
+    private final ShardClock clock;
     // The groups of a mailbox are usually planned in succession and need the same messages.
     private @Nullable Mailbox copiedMailbox;
     private long copiedFirstOffset;
@@ -40,7 +40,7 @@ private final ShardClock clock;
         commitBytes =
                 Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
         growth = leadership.growth;
-clock = leadership.clock;
+        clock = leadership.clock;
     }
 
     void startBatch() {
@@ -52,14 +52,14 @@ clock = leadership.clock;
         boolean settled = group.proposedVersion == group.version;
         if (!group.hasWork()
                 || group.awaitsHeapSpace
-|| (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
+                || (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
                 || group.runningLaneIndex != Group.NONE
-                || (group.slot == Group.NONE && !settled)) {
+                || (group.slot == Group.NONE && !group.isLoadable())) {
             return null;
         }
         Inbox inbox = group.mailbox.inbox;
         long endOffset = Math.min(group.getStopOffset(), inbox.getNextOffset());
-        boolean paused = growth.isPaused(group.mailbox) && !mayBlockOutbox(group);
+        boolean paused = growth.isPaused(group) && !mayBlockOutbox(group);
         if (paused) {
             growth.recordPause(group.mailbox);
         }
@@ -68,14 +68,14 @@ clock = leadership.clock;
                 return addMessageTask(group, endOffset);
             }
             Event event = inbox.readEvent(group.executedOffset);
-if (event.kind() == Handler.TIMER) {
-WorkBatch.Task task = addTimerTask(group, event);
-if (task != null) {
-return task;
-}
-} else if (group.definition.code().hasHandler(event.kind())) {
-return addEventTask(group, event);
-}
+            if (event.kind() == Handler.TIMER) {
+                WorkBatch.Task task = addTimerTask(group, event);
+                if (task != null) {
+                    return task;
+                }
+            } else if (group.definition.code().hasHandler(event.kind())) {
+                return addEventTask(group, event);
+            }
         }
         boolean atStop = group.getStopOffset() <= group.executedOffset;
         if (group.hasUncommittedRuns()) {
@@ -99,30 +99,35 @@ return addEventTask(group, event);
     }
 
     /** Returns whether a task that runs the events below {@code endOffset} must commit even without an effect. */
-private boolean isCommitDue(Group group, long endOffset) {
-return group.executedOffset < group.stepEndOffset
-|| lane.index != LanePolicy.SHARED_LANE
-|| group.proposedOffset < group.commitTargetOffset
-|| endOffset - group.proposedOffset >= commitEventCount
-|| hasLargeUncommittedRange(group, endOffset);
-}
+    private boolean isCommitDue(Group group, long endOffset) {
+        return group.executedOffset < group.stepEndOffset
+                || lane.index != LanePolicy.SHARED_LANE
+                || group.proposedOffset < group.commitTargetOffset
+                || endOffset - group.proposedOffset >= commitEventCount
+                || hasLargeUncommittedRange(group, endOffset);
+    }
 
-/** Returns null if no timer of the group expires at {@code tick}. */
-private WorkBatch.@Nullable Task addTimerTask(Group group, Event tick) {
-if (group.liveTimers == null) {
-return null;
-}
-int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
-List<String> names = group.liveTimers.beginExpirations(tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
-if (names.isEmpty()) {
-return null;
-}
-// Offsets track the uncommitted runs, so a task that may leave the group at the tick commits.
-WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), names.size() == limit || isCommitDue(group, group.executedOffset + 1));
-task.nowMs = tick.acceptedAtMs();
-task.timerNames = names;
-return task;
-}
+    /** Returns null if no timer of the group expires at {@code tick}. */
+    private WorkBatch.@Nullable Task addTimerTask(Group group, Event tick) {
+        if (group.liveTimers == null) {
+            return null;
+        }
+        int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
+        List<String> names = group.liveTimers.beginExpirations(
+                tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
+        if (names.isEmpty()) {
+            return null;
+        }
+        // Offsets track the uncommitted runs, so a task that may leave the group at the tick commits.
+        WorkBatch.Task task = addTask(
+                group,
+                Handler.TIMER,
+                names.size(),
+                names.size() == limit || isCommitDue(group, group.executedOffset + 1));
+        task.nowMs = tick.acceptedAtMs();
+        task.timerNames = names;
+        return task;
+    }
 
     private WorkBatch.Task addMessageTask(Group group, long endOffset) {
         long offset = group.executedOffset;
@@ -175,7 +180,7 @@ return task;
     private WorkBatch.Task addEventTask(Group group, Event event) {
         WorkBatch.Task task = addTask(group, event.kind(), 1, true);
         task.nowMs = event.acceptedAtMs();
-        
+
         return task;
     }
 

@@ -1,229 +1,237 @@
 package io.postrider.core.shard;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.routing.Backoff;
-import io.postrider.core.state.Command;
-import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Group;
-import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Proposes a tick when the watermark has passed a timer. A group runs all timers that are due before a tick when it reaches
  * the tick's event. A timer that a handler keeps postponing costs one check per delay, and no log entry.
  */
 final class TimerDriver {
-private static final int RESOLUTION_MS = 4;
-private static final int MIN_SLEEP_STEP_MS = 25;
+    private static final int RESOLUTION_MS = 4;
+    private static final int MIN_SLEEP_STEP_MS = 25;
 
-/** Bounds the time that timers lose when all replicas restart. */
-private static final int CLOCK_ENTRY_INTERVAL_MS = 5000;
+    /** Bounds the time that timers lose when all replicas restart. */
+    private static final int CLOCK_ENTRY_INTERVAL_MS = 5000;
 
-/** The interval of ticks for a group that has yet to reach its last one. Each tick splits the tasks of all groups. */
-private static final int BACKLOG_TICK_INTERVAL_MS = 250;
+    /** The interval of ticks for a group that has yet to reach its last one. Each tick splits the tasks of all groups. */
+    private static final int BACKLOG_TICK_INTERVAL_MS = 250;
 
-private static final int MOVE_HOLD_MS = 1000;
+    private static final int MOVE_HOLD_MS = 1000;
 
-/** Exceeds the longest retry delay of a refused sender. */
-private static final long REFUSAL_HOLD_MS = 2 * Backoff.DEFAULT.maxDelayMs();
+    /** Exceeds the longest retry delay of a refused sender. */
+    private static final long REFUSAL_HOLD_MS = 2 * Backoff.DEFAULT.maxDelayMs();
 
-private final Leadership leadership;
-private final ShardClock clock;
-private final TimerQueue sleepingGroups = new TimerQueue();
+    private final Leadership leadership;
+    private final ShardClock clock;
+    private final TimerQueue sleepingGroups = new TimerQueue();
 
-/** The groups that wait for the watermark. */
-private final TimerQueue dueGroups = new TimerQueue();
+    /** The groups that wait for the watermark. */
+    private final TimerQueue dueGroups = new TimerQueue();
 
-private Cancellable wake = Cancellable.NONE;
-private long wakeMs = Long.MAX_VALUE;
-private boolean awaitsEntry;
+    private Cancellable wake = Cancellable.NONE;
+    private long wakeMs = Long.MAX_VALUE;
+    private boolean awaitsEntry;
 
-TimerDriver(Leadership leadership) {
-this.leadership = leadership;
-clock = leadership.clock;
-}
+    TimerDriver(Leadership leadership) {
+        this.leadership = leadership;
+        clock = leadership.clock;
+    }
 
-/** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
-List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs) {
-List<Effect> otherEffects = List.of();
-for (int index = 0; index < effects.size(); index++) {
-Effect effect = effects.get(index);
-if (effect instanceof Effect.SetTimer(String name, long delayMs, boolean repeat)) {
-if (group.liveTimers == null) {
-group.liveTimers = new LiveTimers(List.of());
-}
-group.liveTimers.setTimer(name, nowMs + group.mailbox.clockOffsetMs + delayMs, repeat ? delayMs : 0);
-scheduleGroup(group, nowMs + delayMs);
-} else if (effect instanceof Effect.CancelTimer(String name)) {
-if (group.liveTimers != null) {
-group.liveTimers.cancelTimer(name);
-}
-} else {
-otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
-otherEffects.add(effect);
-}
-}
-return otherEffects;
-}
+    /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
+    List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs) {
+        List<Effect> otherEffects = List.of();
+        for (int index = 0; index < effects.size(); index++) {
+            Effect effect = effects.get(index);
+            if (effect instanceof Effect.SetTimer(String name, long delayMs, boolean repeat)) {
+                if (group.liveTimers == null) {
+                    group.liveTimers = new LiveTimers(List.of());
+                }
+                group.liveTimers.setTimer(name, nowMs + group.mailbox.clockOffsetMs + delayMs, repeat ? delayMs : 0);
+                scheduleGroup(group, nowMs + delayMs);
+            } else if (effect instanceof Effect.CancelTimer(String name)) {
+                if (group.liveTimers != null) {
+                    group.liveTimers.cancelTimer(name);
+                }
+            } else {
+                otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
+                otherEffects.add(effect);
+            }
+        }
+        return otherEffects;
+    }
 
-void completeExpirations(Group group, List<String> names) {
-names.forEach(Objects.requireNonNull(group.liveTimers)::completeExpiration);
-scheduleGroup(group, findDueMs(group));
-}
+    void completeExpirations(Group group, List<String> names) {
+        names.forEach(Objects.requireNonNull(group.liveTimers)::completeExpiration);
+        scheduleGroup(group, findDueMs(group));
+    }
 
-/** Starts again from the committed timers. */
-void resetGroup(Group group) {
-removeGroup(group);
-group.liveTimers = group.getTimers().isEmpty() ? null : new LiveTimers(group.getTimers());
-scheduleGroup(group, findDueMs(group));
-}
+    /** Starts again from the committed timers. */
+    void resetGroup(Group group) {
+        removeGroup(group);
+        group.liveTimers = group.getTimers().isEmpty() ? null : new LiveTimers(group.getTimers());
+        scheduleGroup(group, findDueMs(group));
+    }
 
-void rollBack(Group group) {
-if (group.liveTimers != null) {
-group.liveTimers.rollBack();
-scheduleGroup(group, findDueMs(group));
-}
-}
+    void rollBack(Group group) {
+        if (group.liveTimers != null) {
+            group.liveTimers.rollBack();
+            scheduleGroup(group, findDueMs(group));
+        }
+    }
 
-void removeGroup(Group group) {
-sleepingGroups.removeGroup(group);
-dueGroups.removeGroup(group);
-}
+    void removeGroup(Group group) {
+        sleepingGroups.removeGroup(group);
+        dueGroups.removeGroup(group);
+    }
 
-/** Holds the timers of a mailbox that has refused messages, until their sender has tried again. */
-void onMessagesRefused(Mailbox mailbox) {
-mailbox.refusalHold = TimerHold.of(getWatermarkMs(mailbox), clock.getNowMs() + mailbox.clockOffsetMs + REFUSAL_HOLD_MS);
-}
+    /** Holds the timers of a mailbox that has refused messages, until their sender has tried again. */
+    void onMessagesRefused(Mailbox mailbox) {
+        mailbox.refusalHold =
+                TimerHold.of(getWatermarkMs(mailbox), clock.getNowMs() + mailbox.clockOffsetMs + REFUSAL_HOLD_MS);
+    }
 
-/** Proposes the due ticks, and returns the hold with which the mailbox must arrive, or null if no sender has to follow it. */
-@Nullable TimerHold prepareDeparture(Mailbox mailbox) {
-// A mailbox that keeps moving may never stay until its groups are woken.
-for (Group group : mailbox.groups) {
-if (group.liveTimers != null) {
-proposeTick(group, clock.getNowMs());
-}
-}
-if (mailbox.channels.asList().isEmpty()) {
-return null;
-}
-long releaseMs = Math.max(clock.getNowMs() + MOVE_HOLD_MS, clock.getHold().nextReleaseMs()) + mailbox.clockOffsetMs;
-TimerHold hold = getHold(mailbox);
-long limitMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
-return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
-}
+    /** Proposes the due ticks, and returns the hold with which the mailbox must arrive, or null if no sender has to follow it. */
+    @Nullable
+    TimerHold prepareDeparture(Mailbox mailbox) {
+        // A mailbox that keeps moving may never stay until its groups are woken.
+        for (Group group : mailbox.groups) {
+            if (group.liveTimers != null) {
+                proposeTick(group, clock.getNowMs());
+            }
+        }
+        if (mailbox.channels.asList().isEmpty()) {
+            return null;
+        }
+        long releaseMs =
+                Math.max(clock.getNowMs() + MOVE_HOLD_MS, clock.getHold().nextReleaseMs()) + mailbox.clockOffsetMs;
+        TimerHold hold = getHold(mailbox);
+        long limitMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
+        return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
+    }
 
-void onEntryApplied(long proposedMs) {
-awaitsEntry = false;
-clock.onEntryApplied(proposedMs);
-if (dueGroups.getFirstWakeMs() == Long.MAX_VALUE) {
-return;
-}
-long nowMs = clock.getNowMs();
-while (dueGroups.getFirstWakeMs() <= clock.getWatermarkMs()) {
-dueGroups.removeFirstBucket().forEach(group -> proposeTick(group, nowMs));
-}
-requestEntryOrWake(nowMs);
-}
+    void onEntryApplied(long proposedMs) {
+        awaitsEntry = false;
+        clock.onEntryApplied(proposedMs);
+        if (dueGroups.getFirstWakeMs() == Long.MAX_VALUE) {
+            return;
+        }
+        long nowMs = clock.getNowMs();
+        while (dueGroups.getFirstWakeMs() <= clock.getWatermarkMs()) {
+            dueGroups.removeFirstBucket().forEach(group -> proposeTick(group, nowMs));
+        }
+        requestEntryOrWake(nowMs);
+    }
 
-/** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
-private static long findDueMs(Group group) {
-LiveTimers timers = group.liveTimers;
-long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
-return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
-}
+    /** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
+    private static long findDueMs(Group group) {
+        LiveTimers timers = group.liveTimers;
+        long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
+        return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
+    }
 
-private static @Nullable TimerHold getHold(Mailbox mailbox) {
-return mailbox.refusalHold != null ? mailbox.refusalHold : mailbox.moveHold;
-}
+    private static @Nullable TimerHold getHold(Mailbox mailbox) {
+        return mailbox.refusalHold != null ? mailbox.refusalHold : mailbox.moveHold;
+    }
 
-/** Returns the watermark on the mailbox's clock. */
-private long getWatermarkMs(Mailbox mailbox) {
-TimerHold hold = getHold(mailbox);
-long timeMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
-return hold == null ? timeMs : hold.limitTime(timeMs);
-}
+    /** Returns the watermark on the mailbox's clock. */
+    private long getWatermarkMs(Mailbox mailbox) {
+        TimerHold hold = getHold(mailbox);
+        long timeMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
+        return hold == null ? timeMs : hold.limitTime(timeMs);
+    }
 
-/** Examines the group after {@code dueMs}, unless it is examined earlier. */
-private void scheduleGroup(Group group, long dueMs) {
-if (dueMs < group.timerWakeMs - RESOLUTION_MS) {
-removeGroup(group);
-sleepingGroups.addGroup(group, dueMs + RESOLUTION_MS - Math.floorMod(dueMs, RESOLUTION_MS));
-if (group.timerBucketIndex == 0 && group.timerWakeMs == sleepingGroups.getFirstWakeMs()) {
-scheduleWake(clock.getNowMs(), group.timerWakeMs);
-}
-}
-}
+    /** Examines the group after {@code dueMs}, unless it is examined earlier. */
+    private void scheduleGroup(Group group, long dueMs) {
+        if (dueMs < group.timerWakeMs - RESOLUTION_MS) {
+            removeGroup(group);
+            sleepingGroups.addGroup(group, dueMs + RESOLUTION_MS - Math.floorMod(dueMs, RESOLUTION_MS));
+            if (group.timerBucketIndex == 0 && group.timerWakeMs == sleepingGroups.getFirstWakeMs()) {
+                scheduleWake(clock.getNowMs(), group.timerWakeMs);
+            }
+        }
+    }
 
-/** Approaches {@code targetMs} in steps, so that a pause of the process that ends just before it is noticed. */
-private void scheduleWake(long nowMs, long targetMs) {
-long remainingMs = Math.max(1, targetMs - nowMs);
-long sleepMs = Math.min(remainingMs, Math.clamp(remainingMs / 4, MIN_SLEEP_STEP_MS, CLOCK_ENTRY_INTERVAL_MS));
-if (nowMs + sleepMs < wakeMs) {
-wake.cancel();
-wakeMs = nowMs + sleepMs;
-wake = leadership.schedule(sleepMs, this::wakeGroups);
-}
-}
+    /** Approaches {@code targetMs} in steps, so that a pause of the process that ends just before it is noticed. */
+    private void scheduleWake(long nowMs, long targetMs) {
+        long remainingMs = Math.max(1, targetMs - nowMs);
+        long sleepMs = Math.min(remainingMs, Math.clamp(remainingMs / 4, MIN_SLEEP_STEP_MS, CLOCK_ENTRY_INTERVAL_MS));
+        if (nowMs + sleepMs < wakeMs) {
+            wake.cancel();
+            wakeMs = nowMs + sleepMs;
+            wake = leadership.schedule(sleepMs, this::wakeGroups);
+        }
+    }
 
-private void wakeGroups() {
-clock.recordDelay(wakeMs);
-long nowMs = clock.getNowMs();
-while (sleepingGroups.getFirstWakeMs() <= nowMs) {
-long bucketMs = sleepingGroups.getFirstWakeMs();
-for (Group group : sleepingGroups.removeFirstBucket()) {
-long dueMs = findDueMs(group);
-if (dueMs < bucketMs) {
-dueGroups.addGroup(group, bucketMs);
-} else {
-scheduleGroup(group, dueMs);
-}
-}
-}
-wakeMs = Long.MAX_VALUE;
-requestEntryOrWake(nowMs);
-}
+    private void wakeGroups() {
+        clock.recordDelay(wakeMs);
+        long nowMs = clock.getNowMs();
+        while (sleepingGroups.getFirstWakeMs() <= nowMs) {
+            long bucketMs = sleepingGroups.getFirstWakeMs();
+            for (Group group : sleepingGroups.removeFirstBucket()) {
+                long dueMs = findDueMs(group);
+                if (dueMs < bucketMs) {
+                    dueGroups.addGroup(group, bucketMs);
+                } else {
+                    scheduleGroup(group, dueMs);
+                }
+            }
+        }
+        wakeMs = Long.MAX_VALUE;
+        requestEntryOrWake(nowMs);
+    }
 
-private void requestEntryOrWake(long nowMs) {
-long entryMs = dueGroups.getFirstWakeMs();
-if (entryMs <= clock.getConfirmedMs()) {
-entryMs = clock.getHold().findReleaseMs(clock.getConfirmedMs());
-}
-boolean isClockStale = sleepingGroups.getFirstWakeMs() != Long.MAX_VALUE && (nowMs - leadership.state.clockMs > CLOCK_ENTRY_INTERVAL_MS / 2 || clock.hasTrafficStopped(nowMs));
-if (!awaitsEntry && (entryMs <= nowMs || isClockStale)) {
-awaitsEntry = true;
-leadership.proposeLazily(new Command.AdvanceClock());
-}
-long targetMs = Math.min(sleepingGroups.getFirstWakeMs(), entryMs > nowMs ? entryMs : Long.MAX_VALUE);
-if (targetMs != Long.MAX_VALUE) {
-scheduleWake(nowMs, targetMs);
-}
-}
+    private void requestEntryOrWake(long nowMs) {
+        long entryMs = dueGroups.getFirstWakeMs();
+        if (entryMs <= clock.getConfirmedMs()) {
+            entryMs = clock.getHold().findReleaseMs(clock.getConfirmedMs());
+        }
+        boolean isClockStale = sleepingGroups.getFirstWakeMs() != Long.MAX_VALUE
+                && (nowMs - leadership.state.clockMs > CLOCK_ENTRY_INTERVAL_MS / 2 || clock.hasTrafficStopped(nowMs));
+        if (!awaitsEntry && (entryMs <= nowMs || isClockStale)) {
+            awaitsEntry = true;
+            leadership.proposeLazily(new Command.AdvanceClock());
+        }
+        long targetMs = Math.min(sleepingGroups.getFirstWakeMs(), entryMs > nowMs ? entryMs : Long.MAX_VALUE);
+        if (targetMs != Long.MAX_VALUE) {
+            scheduleWake(nowMs, targetMs);
+        }
+    }
 
-private void proposeTick(Group group, long nowMs) {
-Mailbox mailbox = group.mailbox;
-LiveTimers timers = Objects.requireNonNull(group.liveTimers);
-long dueMs = findDueMs(group);
-long tickMs = getWatermarkMs(mailbox);
-if (dueMs >= clock.getWatermarkMs()) {
-scheduleGroup(group, dueMs);
-} else if (dueMs + mailbox.clockOffsetMs >= tickMs) {
-long releaseMs = Objects.requireNonNull(getHold(mailbox)).findReleaseMs(clock.getWatermarkMs() + mailbox.clockOffsetMs);
-scheduleGroup(group, releaseMs - mailbox.clockOffsetMs);
-} else if (timers.reachedTickMs < timers.proposedTickMs && tickMs < timers.proposedTickMs + BACKLOG_TICK_INTERVAL_MS) {
-scheduleGroup(group, nowMs);
-} else {
-timers.proposedTickMs = tickMs;
-scheduleGroup(group, findDueMs(group));
-// If more timers are about to be due, one entry carries this tick and advances the watermark for them.
-if (sleepingGroups.getFirstWakeMs() - nowMs < 2L * leadership.context.loop().getBatchIntervalMs()) {
-leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs));
-} else {
-leadership.propose(new Command.Tick(mailbox.id, tickMs));
-}
-}
-}
+    private void proposeTick(Group group, long nowMs) {
+        Mailbox mailbox = group.mailbox;
+        LiveTimers timers = Objects.requireNonNull(group.liveTimers);
+        long dueMs = findDueMs(group);
+        long tickMs = getWatermarkMs(mailbox);
+        if (dueMs >= clock.getWatermarkMs()) {
+            scheduleGroup(group, dueMs);
+        } else if (dueMs + mailbox.clockOffsetMs >= tickMs) {
+            long releaseMs = Objects.requireNonNull(getHold(mailbox))
+                    .findReleaseMs(clock.getWatermarkMs() + mailbox.clockOffsetMs);
+            scheduleGroup(group, releaseMs - mailbox.clockOffsetMs);
+        } else if (timers.reachedTickMs < timers.proposedTickMs
+                && tickMs < timers.proposedTickMs + BACKLOG_TICK_INTERVAL_MS) {
+            scheduleGroup(group, nowMs);
+        } else {
+            timers.proposedTickMs = tickMs;
+            scheduleGroup(group, findDueMs(group));
+            // If more timers are about to be due, one entry carries this tick and advances the watermark for them.
+            if (sleepingGroups.getFirstWakeMs() - nowMs
+                    < 2L * leadership.context.loop().getBatchIntervalMs()) {
+                leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs));
+            } else {
+                leadership.propose(new Command.Tick(mailbox.id, tickMs));
+            }
+        }
+    }
 }

@@ -96,7 +96,7 @@ final class AppendApplier {
                 }
                 if (isBacklogFull(mailbox)) {
                     state.listener.onMessagesRefused(mailbox);
-return Reason.BACKLOG_FULL;
+                    return Reason.BACKLOG_FULL;
                 }
                 mailbox.acceptMessage(state.timeMs, sequence, array, position, length);
             }

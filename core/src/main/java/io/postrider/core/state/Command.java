@@ -1,8 +1,8 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.TimerHold;
-import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.TimerChange;
+import io.postrider.core.mailbox.TimerHold;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
@@ -49,15 +49,15 @@ public sealed interface Command {
     record Sweep(int bucket) implements Command {}
 
     /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
-@Tag(40)
-record Tick(long mailboxId, long timeMs) implements Command {}
+    @Tag(40)
+    record Tick(long mailboxId, long timeMs) implements Command {}
 
-/** Has no effect beyond the clock of its entry. */
-@Tag(41)
-record AdvanceClock() implements Command {}
+    /** Has no effect beyond the clock of its entry. */
+    @Tag(41)
+    record AdvanceClock() implements Command {}
 
-/** Occurs only in entries of format 1. */
-@Tag(6)
+    /** Occurs only in entries of format 1. */
+    @Tag(6)
     record ExpireTimer(long mailboxId, int groupId, String name, long generation) implements Command {}
 
     /** The directory no longer lists the deleted mailbox. */
@@ -89,11 +89,21 @@ record AdvanceClock() implements Command {}
             Handler handler,
             long nextOffset,
             @Nullable BriefcaseChange briefcase,
-            List<Effect> effects, List<TimerChange> timers) implements RunCommand {}
+            List<Effect> effects,
+            List<TimerChange> timers)
+            implements RunCommand {}
 
-    /** Counts a failed attempt at the group's cursor. */
+    /** Counts the last failed attempt at the message at the cursor, which becomes a dead letter. Later commits stay valid. */
+    @Tag(42)
+    record SkipMessage(RunId run, String message, String stack) implements RunCommand {}
+
+    /** Counts a failed attempt at the group's cursor, unless a replacement now precedes {@code handler}, which format 1 lacks. */
     @Tag(12)
-    record FailRun(RunId run, String message, String stack) implements RunCommand {}
+    record FailRun(
+            RunId run,
+            String message,
+            String stack,
+            @Nullable Handler handler) implements RunCommand {}
 
     @Tag(13)
     record ReserveMailbox(long mailboxId, long moveId, String name, int sourceShardId) implements MoveCommand {}
@@ -108,7 +118,11 @@ record AdvanceClock() implements Command {}
     record AbortMove(long mailboxId, long moveId, Failure failure) implements MoveCommand {}
 
     @Tag(17)
-    record Depart(long mailboxId, long moveId, long reservationId, @Nullable TimerHold hold) implements MoveCommand {}
+    record Depart(
+            long mailboxId,
+            long moveId,
+            long reservationId,
+            @Nullable TimerHold hold) implements MoveCommand {}
 
     @Tag(18)
     record Release(Departure.Key key) implements MoveCommand {}

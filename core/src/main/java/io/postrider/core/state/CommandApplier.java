@@ -1,9 +1,7 @@
 package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Event;
-import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Response;
@@ -39,7 +37,7 @@ public final class CommandApplier {
      */
     public void applyEntry(LogEntry entry, long logTerm, List<@Nullable Consumer<Response>> callbacks) {
         state.timeMs = entry.timeMs();
-state.clockMs = entry.clockMs() == 0 ? entry.timeMs() : entry.clockMs();
+        state.clockMs = entry.clockMs() == 0 ? entry.timeMs() : entry.clockMs();
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
@@ -75,8 +73,8 @@ state.clockMs = entry.clockMs() == 0 ? entry.timeMs() : entry.clockMs();
             }
             case Command.OutboxCommand outbox -> outboxes.apply(outbox);
             case Command.ExpireTimer timer -> TimerApplier.expireFormat1Timer(state, timer);
-case Command.Tick tick -> TimerApplier.applyTick(state, tick);
-case Command.AdvanceClock _ -> {}
+            case Command.Tick tick -> TimerApplier.applyTick(state, tick);
+            case Command.AdvanceClock _ -> {}
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket());
@@ -90,8 +88,8 @@ case Command.AdvanceClock _ -> {}
     }
 
     private void takeOwnership(Command.TakeOwnership command) {
-        boolean isFailover =
-                state.owner != null && (command.isRestarted() || state.owner.id() != command.node().id());
+        boolean isFailover = state.owner != null
+                && (command.isRestarted() || state.owner.id() != command.node().id());
         state.owner = command.node();
         state.limits = command.limits();
         if (!isFailover) {
@@ -141,6 +139,4 @@ case Command.AdvanceClock _ -> {}
             state.listener.onEpochRaised(mailbox);
         }
     }
-
-    
 }

@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the outcomes of handler runs. The epoch and version checks keep promise P3. */
 final class CommitApplier {
-    private static final int MAX_ATTEMPTS = 3;
+
     private static final long SHARD_LOG_BYTES = 32L << 20;
-    
 
     private final ShardState state;
     private final GroupLifecycle groups;
@@ -65,8 +64,13 @@ final class CommitApplier {
         group.version++;
         switch (command) {
             case Command.Commit commit -> applyCommit(group, commit);
-            case Command.FailRun failure ->
-                applyFailure(group, new HandlerError(group.cursor, failure.message(), failure.stack()));
+            case Command.SkipMessage skip ->
+                GroupLifecycle.skipMessage(group, new HandlerError(group.cursor, skip.message(), skip.stack()));
+            case Command.FailRun failure -> {
+                if (failure.handler() == null || failure.handler() == GroupLifecycle.getDueHandler(group)) {
+                    applyFailure(group, new HandlerError(group.cursor, failure.message(), failure.stack()));
+                }
+            }
         }
         state.finishUpdate(group.mailbox);
     }
@@ -81,11 +85,11 @@ final class CommitApplier {
             group.changeBriefcase(briefcase);
         }
         for (int index = 0; index < commit.timers().size(); index++) {
-TimerApplier.applyChange(group, commit.timers().get(index));
-}
-if (commit.handler() == Handler.TIMER) {
-TimerApplier.completeFormat1Expiration(state, group);
-} else if (commit.handler() != Handler.DETACH) {
+            TimerApplier.applyChange(group, commit.timers().get(index));
+        }
+        if (commit.handler() == Handler.TIMER) {
+            TimerApplier.completeFormat1Expiration(state, group);
+        } else if (commit.handler() != Handler.DETACH) {
             groups.completeStep(group, commit.handler());
         }
         for (int index = 0; index < commit.effects().size(); index++) {
@@ -99,7 +103,9 @@ TimerApplier.completeFormat1Expiration(state, group);
     private void applyEffect(Group group, long causeOffset, Effect effect) {
         Mailbox mailbox = group.mailbox;
         switch (effect) {
-            case Effect.SetTimer timer -> TimerApplier.setFormat1Timer(group, timer.name(), state.timeMs + timer.delayMs(), timer.repeat() ? timer.delayMs() : 0);
+            case Effect.SetTimer timer ->
+                TimerApplier.setFormat1Timer(
+                        group, timer.name(), state.timeMs + timer.delayMs(), timer.repeat() ? timer.delayMs() : 0);
             case Effect.CancelTimer timer -> group.removeTimer(timer.name());
             case Effect.Log log ->
                 mailbox.getOrCreateDiagnostics()
@@ -118,7 +124,7 @@ TimerApplier.completeFormat1Expiration(state, group);
     }
 
     private void applyFailure(Group group, HandlerError error) {
-        if (++group.failureCount < MAX_ATTEMPTS) {
+        if (++group.failureCount < Group.MAX_ATTEMPTS) {
             return;
         }
         Handler handler = GroupLifecycle.getDueHandler(group);

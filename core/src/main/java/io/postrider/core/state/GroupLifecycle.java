@@ -1,12 +1,9 @@
 package io.postrider.core.state;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -17,7 +14,6 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The transitions of a group other than handling an event: attach, replace, suspend, resume, skip and detach. */
@@ -63,7 +59,7 @@ final class GroupLifecycle {
         return OperationResult.COMPLETED;
     }
 
-    OperationResult replace(Group group, GroupSpec spec) {
+    OperationResult replace(Group group, GroupSpec spec, boolean immediate) {
         GroupDefinition latest = group.getLatestDefinition();
         GroupDefinition definition = state.interner.define(spec, latest, state.limits);
         // Replacing with the same definition must not migrate again, so that a script can be run twice.
@@ -72,10 +68,29 @@ final class GroupLifecycle {
             group.setReplacements(
                     ImmutableLists.append(group.getReplacements(), new Group.Replacement(offset, definition)));
         }
-        if (group.error != null && !advanceReplacements(group)) {
+        if (immediate && group.error == null && !group.getReplacements().isEmpty()) {
+            makeReplacementsDue(group);
+        } else if (group.error != null && !advanceReplacements(group)) {
             restartGroup(group);
         }
         return OperationResult.COMPLETED;
+    }
+
+    /** Makes the pending replacements due. Completed runs of the old code still commit, so the cursor may pass their offset. */
+    private void makeReplacementsDue(Group group) {
+        if (group.briefcase == null) {
+            advanceReplacements(group);
+            return;
+        }
+        moveReplacementsToCursor(group, group.getReplacements());
+        group.failureCount = 0;
+        state.listener.onReplacementDue(group);
+    }
+
+    private static void moveReplacementsToCursor(Group group, List<Group.Replacement> pending) {
+        group.setReplacements(pending.stream()
+                .map(replacement -> new Group.Replacement(group.cursor, replacement.definition()))
+                .toList());
     }
 
     /** Lets pending replacements take over at the cursor, where the group fails. Returns false if there is none. */
@@ -92,9 +107,7 @@ final class GroupLifecycle {
             group.definition = pending.getLast().definition();
             pending = List.of();
         }
-        group.setReplacements(pending.stream()
-                .map(replacement -> new Group.Replacement(group.cursor, replacement.definition()))
-                .toList());
+        moveReplacementsToCursor(group, pending);
         restartGroup(group);
         return true;
     }
@@ -144,23 +157,29 @@ final class GroupLifecycle {
         }
     }
 
-    /** Keeps the failing step as a dead letter and continues after it. */
-    void skipStep(Group group, HandlerError error) {
-        Handler handler = getDueHandler(group);
-        Inbox inbox = group.mailbox.inbox;
-        String subject = handler.getFunctionName()
-                + (handler == Handler.TIMER
-                        ? " " + TimerApplier.skipExpiration(state, group)
-                        : "");
+    /** Keeps the message at the cursor as a dead letter. */
+    static void skipMessage(Group group, HandlerError error) {
         group.mailbox
                 .getOrCreateDiagnostics()
                 .addDeadLetter(
                         group.getName(),
-                        subject,
-                        handler == Handler.MESSAGE ? inbox.readRecord(group.cursor) : null,
+                        Handler.MESSAGE.getFunctionName(),
+                        group.mailbox.inbox.readRecord(group.cursor),
                         error);
-        if (handler != Handler.TIMER && handler.consumesEvent()) {
-            group.cursor++;
+        group.cursor++;
+        group.failureCount = 0;
+    }
+
+    /** Keeps the failing step as a dead letter and continues after it. */
+    void skipStep(Group group, HandlerError error) {
+        Handler handler = getDueHandler(group);
+        if (handler == Handler.MESSAGE) {
+            skipMessage(group, error);
+        } else {
+            String subject = handler.getFunctionName()
+                    + (handler == Handler.TIMER ? " " + TimerApplier.skipExpiration(state, group) : "");
+            group.mailbox.getOrCreateDiagnostics().addDeadLetter(group.getName(), subject, null, error);
+            group.cursor += handler != Handler.TIMER && handler.consumesEvent() ? 1 : 0;
         }
         restartGroup(group);
         completeStep(group, handler);
@@ -169,7 +188,6 @@ final class GroupLifecycle {
     /** Finishes a step that was committed or skipped. The cursor is already past its event, if it has one. */
     void completeStep(Group group, Handler handler) {
         switch (handler) {
-            
             case REPLACE -> {
                 List<Group.Replacement> replacements = group.getReplacements();
                 group.definition = replacements.getFirst().definition();

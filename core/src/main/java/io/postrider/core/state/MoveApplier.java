@@ -84,8 +84,8 @@ final class MoveApplier {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
         if (mailbox != null && mailbox.isMoving(command.moveId())) {
             mailbox.clockOffsetMs += state.clockMs;
-mailbox.moveHold = command.hold();
-state.addDeparture(new Departure(mailbox, command.reservationId()));
+            mailbox.moveHold = command.hold();
+            state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);
         }
     }
@@ -157,8 +157,8 @@ state.addDeparture(new Departure(mailbox, command.reservationId()));
 
     private void completeArrival(Mailbox mailbox) {
         mailbox.epoch++;
-// A mailbox that departed in format 1 has no clock of its own.
-mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
+        // A mailbox that departed in format 1 has no clock of its own.
+        mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
         completeSatisfiedMoves(mailbox);
         if (mailbox.hasHandler(Handler.ARRIVAL)) {
             mailbox.inbox.addEvent(new Event(Handler.ARRIVAL, state.timeMs, 0, ""));

@@ -73,7 +73,10 @@ final class OperationApplier {
             case Operation.CloseChannel close -> closeChannel(mailbox, close.channelId());
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups());
             case Operation.ReplaceGroup replace ->
-                updateGroup(mailbox, replace.group().name(), group -> groups.replace(group, replace.group()));
+                updateGroup(
+                        mailbox,
+                        replace.group().name(),
+                        group -> groups.replace(group, replace.group(), replace.immediate()));
             case Operation.ResumeGroup resume ->
                 updateGroup(mailbox, resume.group(), group -> groups.resume(group, resume.skip()));
             case Operation.DetachGroup detach ->

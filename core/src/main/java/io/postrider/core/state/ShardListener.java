@@ -3,7 +3,6 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
-import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.rpc.DirectoryRequest;
 
 /** Tells the leader what applied commands changed. Listeners must not change the replicated state. */
@@ -27,10 +26,13 @@ public interface ShardListener {
     /** The group is new or was changed by something other than its own commit, so uncommitted runs are void. */
     default void onGroupReset(Group group) {}
 
+    /** New code takes over after the runs that have completed. */
+    default void onReplacementDue(Group group) {}
+
     default void onGroupRemoved(Group group) {}
 
     /** The sender of the refused messages will try again. */
-default void onMessagesRefused(Mailbox mailbox) {}
+    default void onMessagesRefused(Mailbox mailbox) {}
 
     /** The last entry of the route is new. */
     default void onSendQueued(Mailbox mailbox, Route route) {}

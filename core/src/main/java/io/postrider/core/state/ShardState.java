@@ -45,10 +45,10 @@ public final class ShardState {
 
     long lastReservationId;
     /** The wall clock of the last entry. */
-public long timeMs;
+    public long timeMs;
 
-/** The monotonic clock of the last entry. Each leader continues it. */
-public long clockMs;
+    /** The monotonic clock of the last entry. Each leader continues it. */
+    public long clockMs;
 
     int snapshotNumber;
 

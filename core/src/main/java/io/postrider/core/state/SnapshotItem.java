@@ -20,7 +20,8 @@ sealed interface SnapshotItem {
             long lastReservationId,
             List<Long> lastInstalledIds,
             List<DirectoryRequest.NamedLocation> deletions,
-            List<ChannelClosure> closures, long clockMs)
+            List<ChannelClosure> closures,
+            long clockMs)
             implements SnapshotItem {}
 
     /** Starts a served mailbox, or the copy of a reservation or departure if the respective component is present. */

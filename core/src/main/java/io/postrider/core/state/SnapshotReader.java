@@ -56,7 +56,7 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
     private void restoreShard(SnapshotItem.Shard shard) {
         state.owner = shard.owner();
         state.clockMs = shard.clockMs();
-state.limits = shard.limits();
+        state.limits = shard.limits();
         state.lastReservationId = shard.lastReservationId();
         Arrays.setAll(state.lastInstalledIds, shard.lastInstalledIds()::get);
         shard.deletions()

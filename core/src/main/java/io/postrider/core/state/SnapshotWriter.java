@@ -54,7 +54,8 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 state.lastReservationId,
                 Arrays.stream(state.lastInstalledIds).boxed().toList(),
                 List.copyOf(state.deletions.values()),
-                List.copyOf(state.closures), state.clockMs));
+                List.copyOf(state.closures),
+                state.clockMs));
         state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null));
         state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId()));
     }

@@ -1,14 +1,15 @@
 package io.postrider.core.state;
 
-import java.util.Objects;
+import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.core.mailbox.TimerChange;
+import io.postrider.protocol.model.Handler;
 import java.util.Collections;
 import java.util.Comparator;
-import io.postrider.protocol.model.Handler;
-import io.postrider.core.mailbox.Event;
-import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.TimerChange;
-import io.postrider.core.mailbox.Timer;
+import java.util.Objects;
+
 /**
  * Applies ticks and the committed changes of timers.
  *
@@ -16,63 +17,65 @@ import io.postrider.core.mailbox.Timer;
  * because they determine offsets.
  */
 final class TimerApplier {
-private static final Comparator<Timer> DUE_ORDER = Comparator.comparingLong(Timer::dueMs).thenComparing(Timer::name);
+    private static final Comparator<Timer> DUE_ORDER =
+            Comparator.comparingLong(Timer::dueMs).thenComparing(Timer::name);
 
-private TimerApplier() {}
+    private TimerApplier() {}
 
-static void applyTick(ShardState state, Command.Tick tick) {
-Mailbox mailbox = state.findForUpdate(tick.mailboxId());
-if (mailbox != null) {
-mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, tick.timeMs(), ""));
-state.finishUpdate(mailbox);
-}
-}
+    static void applyTick(ShardState state, Command.Tick tick) {
+        Mailbox mailbox = state.findForUpdate(tick.mailboxId());
+        if (mailbox != null) {
+            mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, tick.timeMs(), ""));
+            state.finishUpdate(mailbox);
+        }
+    }
 
-static void applyChange(Group group, TimerChange change) {
-if (change.isSet()) {
-group.putTimer(new Timer(change.name(), change.dueMs(), change.repeatMs(), 0, false));
-} else {
-group.removeTimer(change.name());
-}
-}
+    static void applyChange(Group group, TimerChange change) {
+        if (change.isSet()) {
+            group.putTimer(new Timer(change.name(), change.dueMs(), change.repeatMs(), 0, false));
+        } else {
+            group.removeTimer(change.name());
+        }
+    }
 
-/** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */
-static String skipExpiration(ShardState state, Group group) {
-Event tick = group.mailbox.inbox.readEvent(group.cursor);
-if (!tick.name().isEmpty()) {
-group.cursor++;
-completeFormat1Expiration(state, group);
-return tick.name();
-}
-Timer timer = Collections.min(group.getTimers(), DUE_ORDER);
-long dueMs = state.clockMs + group.mailbox.clockOffsetMs + timer.repeatMs();
-applyChange(group, new TimerChange(timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs()));
-return timer.name();
-}
+    /** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */
+    static String skipExpiration(ShardState state, Group group) {
+        Event tick = group.mailbox.inbox.readEvent(group.cursor);
+        if (!tick.name().isEmpty()) {
+            group.cursor++;
+            completeFormat1Expiration(state, group);
+            return tick.name();
+        }
+        Timer timer = Collections.min(group.getTimers(), DUE_ORDER);
+        long dueMs = state.clockMs + group.mailbox.clockOffsetMs + timer.repeatMs();
+        applyChange(group, new TimerChange(timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs()));
+        return timer.name();
+    }
 
-static void setFormat1Timer(Group group, String name, long dueMs, long repeatMs) {
-group.putTimer(new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false));
-}
+    static void setFormat1Timer(Group group, String name, long dueMs, long repeatMs) {
+        group.putTimer(new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false));
+    }
 
-static void expireFormat1Timer(ShardState state, Command.ExpireTimer command) {
-Mailbox mailbox = state.findForUpdate(command.mailboxId());
-Group group = mailbox == null ? null : mailbox.findGroup(command.groupId());
-Timer timer = group == null ? null : group.findTimer(command.name());
-if (group != null && timer != null && timer.generation() == command.generation() && !timer.queued()) {
-group.putTimer(new Timer(timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true));
-group.mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, timer.generation(), timer.name()));
-state.finishUpdate(group.mailbox);
-}
-}
+    static void expireFormat1Timer(ShardState state, Command.ExpireTimer command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        Group group = mailbox == null ? null : mailbox.findGroup(command.groupId());
+        Timer timer = group == null ? null : group.findTimer(command.name());
+        if (group != null && timer != null && timer.generation() == command.generation() && !timer.queued()) {
+            group.putTimer(new Timer(timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true));
+            group.mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, timer.generation(), timer.name()));
+            state.finishUpdate(group.mailbox);
+        }
+    }
 
-/** The expiration is the event before the cursor. */
-static void completeFormat1Expiration(ShardState state, Group group) {
-Timer timer = Objects.requireNonNull(group.findTimer(group.mailbox.inbox.readEvent(group.cursor - 1).name()));
-if (timer.repeatMs() == 0) {
-group.removeTimer(timer.name());
-} else {
-long phaseMs = Math.max(0, state.timeMs - timer.dueMs()) % timer.repeatMs();
-setFormat1Timer(group, timer.name(), state.timeMs - phaseMs + timer.repeatMs(), timer.repeatMs());
-}
-}
+    /** The expiration is the event before the cursor. */
+    static void completeFormat1Expiration(ShardState state, Group group) {
+        Timer timer = Objects.requireNonNull(
+                group.findTimer(group.mailbox.inbox.readEvent(group.cursor - 1).name()));
+        if (timer.repeatMs() == 0) {
+            group.removeTimer(timer.name());
+        } else {
+            long phaseMs = Math.max(0, state.timeMs - timer.dueMs()) % timer.repeatMs();
+            setFormat1Timer(group, timer.name(), state.timeMs - phaseMs + timer.repeatMs(), timer.repeatMs());
+        }
+    }
 }

@@ -50,7 +50,8 @@ final class ShardFixture implements PageAllocator {
 
     Response apply(Command command) {
         Response[] response = {Response.DONE};
-        applier.applyEntry(new LogEntry(1, 1000, List.of(command), false, 1000), 1, List.of(value -> response[0] = value));
+        applier.applyEntry(
+                new LogEntry(1, 1000, List.of(command), false, 1000), 1, List.of(value -> response[0] = value));
         return response[0];
     }
 
@@ -93,7 +94,8 @@ final class ShardFixture implements PageAllocator {
                 group.briefcase == null ? Handler.ATTACH : Handler.MESSAGE,
                 nextOffset,
                 new BriefcaseChange.Whole(new byte[] {(byte) nextOffset}),
-                List.of(effects), List.of()));
+                List.of(effects),
+                List.of()));
     }
 
     byte[] encodeSnapshot() {

@@ -126,7 +126,12 @@ public class ClusterClient {
 
     /** Replaces the code of an attached group, and keeps its briefcase, cursor and timers. */
     public final CompletableFuture<Void> replaceGroup(Selector selector, GroupSpec group) {
-        return applyOperation("replaceGroup", selector, new Operation.ReplaceGroup(group));
+        return replaceGroup(selector, group, false);
+    }
+
+    /** With {@code immediate}, the new code also handles the backlog, and a slow run of the old code is discarded. */
+    public final CompletableFuture<Void> replaceGroup(Selector selector, GroupSpec group, boolean immediate) {
+        return applyOperation("replaceGroup", selector, new Operation.ReplaceGroup(group, immediate));
     }
 
     /** Detaches a group after it has handled all that was accepted before, or at once with {@code force}. */

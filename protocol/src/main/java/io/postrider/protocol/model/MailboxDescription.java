@@ -31,7 +31,8 @@ public record MailboxDescription(
             long backlog,
             String codeHash,
             long briefcaseBytes,
-            @Nullable HandlerError error) {}
+            @Nullable HandlerError error,
+            @Nullable String pendingCodeHash) {}
 
     public record Subscription(String name, long nextOffset, long backlog) {}
 }

@@ -41,7 +41,7 @@ public sealed interface Operation {
     record AttachGroups(List<GroupSpec> groups) implements Deduplicated {}
 
     @Tag(7)
-    record ReplaceGroup(GroupSpec group) implements Deduplicated {}
+    record ReplaceGroup(GroupSpec group, boolean immediate) implements Deduplicated {}
 
     /** Returns {@code Detached}, or without {@code awaitResult} possibly {@code Completed} once it is accepted. */
     @Tag(8)

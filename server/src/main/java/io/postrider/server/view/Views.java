@@ -119,6 +119,7 @@ public final class Views {
                 "state", group.state(),
                 "backlog", group.backlog(),
                 "codeHash", group.codeHash(),
+                "pendingCodeHash", group.pendingCodeHash(),
                 "briefcaseBytes", group.briefcaseBytes(),
                 "error", describeError(group.error()));
     }

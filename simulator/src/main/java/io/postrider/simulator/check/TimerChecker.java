@@ -4,7 +4,6 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.engine.Run;
-import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.GroupHistory;
@@ -60,8 +59,7 @@ final class TimerChecker extends Checker {
         require(timers.containsKey(key), () -> key + " expired although it is not set");
         PendingTimer timer = Objects.requireNonNull(timers.remove(key));
         require(
-                timeMs >= timer.earliestMs()
-                        ,
+                timeMs >= timer.earliestMs(),
                 () -> key + " expired at " + timeMs + " ms, before " + timer.earliestMs() + " ms");
         if (timer.repeatMs() > 0) {
             timers.put(key, new PendingTimer(timer.earliestMs() + timer.repeatMs(), timer.repeatMs()));

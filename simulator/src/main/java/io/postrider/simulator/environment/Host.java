@@ -11,7 +11,6 @@ public final class Host {
     int minBatchIntervalMs;
 
     private final String name;
-    
 
     Host(int index, String name) {
         this.index = index;
@@ -28,15 +27,12 @@ public final class Host {
 
     public void setWallClockOffsetMs(long offsetMs) {
         wallClockOffsetMs = offsetMs;
-        
     }
 
     /** Lengthens the batch interval of this host's loops, as a saturated core does. */
     public void setMinBatchIntervalMs(int intervalMs) {
         minBatchIntervalMs = intervalMs;
     }
-
-    
 
     /** A host without power does not even refuse connections. */
     public void setPowered(boolean powered) {

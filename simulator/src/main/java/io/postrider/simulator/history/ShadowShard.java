@@ -66,6 +66,8 @@ public final class ShadowShard implements ShardListener {
         appliedIndex = index;
         appliedTerm = term;
         LogEntry entry = LogEntry.CODEC.decode(Slice.of(bytes.copyBytes()));
+        // An entry without commands advances the clock too.
+        state.clockMs = entry.clockMs();
         for (Command command : entry.commands()) {
             history.scheduler.trace(
                     () -> "shard " + state.shardId + " commits " + index + " in term " + term + ": " + command);
@@ -73,7 +75,10 @@ public final class ShadowShard implements ShardListener {
             currentOperation = command instanceof Command.ApplyOperation apply
                     ? apply.group().operation()
                     : null;
-            applier.applyEntry(new LogEntry(entry.term(), entry.timeMs(), List.of(command), false, entry.clockMs()), term, List.of());
+            applier.applyEntry(
+                    new LogEntry(entry.term(), entry.timeMs(), List.of(command), false, entry.clockMs()),
+                    term,
+                    List.of());
         }
     }
 

@@ -135,11 +135,11 @@ final class Operator {
                 ErrorCode.GROUP_SUSPENDED);
     }
 
-    void replaceGroup(String selector, GroupSpec spec) {
+    void replaceGroup(String selector, GroupSpec spec, boolean immediate) {
         calls.trackCall(
                 "replaceGroup " + spec.name(),
                 selector,
-                client.replaceGroup(Selector.of(selector), spec),
+                client.replaceGroup(Selector.of(selector), spec, immediate),
                 ErrorCode.GROUP_NOT_FOUND);
     }
 

@@ -64,7 +64,11 @@ public final class RandomWorkload {
         actions.addOptionalAction(
                 "replaceGroup",
                 3,
-                () -> drawOperator().replaceGroup(drawSelector(), groups.defineGroup(drawGroup(), null, false)));
+                () -> drawOperator()
+                        .replaceGroup(
+                                drawSelector(),
+                                groups.defineGroup(drawGroup(), null, false),
+                                scheduler.drawChance(0.5)));
         actions.addOptionalAction(
                 "detachGroup",
                 3,

@@ -155,7 +155,8 @@ class HeapLimitsTest {
         SendStream stream = scenario.openStream("rig");
         setMessageHandler(run -> {
             for (int index = 0; index < 60; index++) {
-                run.emitEffect(new Effect.SetTimer(run.getInvocation().message().offset() + "/" + index, 3_600_000, false));
+                run.emitEffect(
+                        new Effect.SetTimer(run.getInvocation().message().offset() + "/" + index, 3_600_000, false));
             }
         });
         scenario.waitUntilHandled("rig");

@@ -235,8 +235,8 @@ class MoveFaultsTest {
         scenario.createMailbox("other", source, "check");
         SendStream other = scenario.openStream("other");
         GroupCode code = HandlerRuntime.defineGroup("stuck", "endless loop").code();
-        cluster.await(scenario.operator.attachGroup(
-                Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 4500)));
+        cluster.await(
+                scenario.operator.attachGroup(Selector.of(MAILBOX), new GroupSpec("stuck", code, null, null, 4500)));
         List<Run> hangingRuns = new ArrayList<>();
         cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();

@@ -1,153 +1,173 @@
 package io.postrider.simulator.scenario;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.postrider.simulator.environment.Scheduler;
-import io.postrider.simulator.harness.SimulatedMachine;
-import io.postrider.simulator.harness.ClusterSpec;
-import io.postrider.simulator.history.SenderHistory;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
-import io.postrider.protocol.model.Handler;
-import io.postrider.core.handler.Effect;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /**
  * R2: a fault of the cluster does not make a working device look silent, and a silent one still raises an alarm.
  * {@code -Dwatchdog.seedCount} extends it.
  */
 class WatchdogTest {
-private static final int DEVICE_COUNT = 12;
-private static final int SEND_PERIOD_MS = 50;
-private static final int TIMEOUT_MS = 300;
+    private static final int DEVICE_COUNT = 12;
+    private static final int SEND_PERIOD_MS = 50;
+    private static final int TIMEOUT_MS = 300;
 
-private final Set<String> alarmedMailboxes = new TreeSet<>();
-private Scenario scenario;
-private Scheduler scheduler;
-private SimulatedMachine owner;
-private long handlerDurationMs;
+    private final Set<String> alarmedMailboxes = new TreeSet<>();
+    private Scenario scenario;
+    private Scheduler scheduler;
+    private SimulatedMachine owner;
+    private long handlerDurationMs;
 
-enum Fault {
-FREEZE, FREEZE_ALL, FREEZE_FOLLOWERS, FLAPPING, KILL, POWER_LOSS, ISOLATION, RESTART_ALL, SLOW_DISKS, FULL_BACKLOG, MOVES, CLOCK_JUMP
-}
+    enum Fault {
+        FREEZE,
+        FREEZE_ALL,
+        FREEZE_FOLLOWERS,
+        FLAPPING,
+        KILL,
+        POWER_LOSS,
+        ISOLATION,
+        RESTART_ALL,
+        SLOW_DISKS,
+        FULL_BACKLOG,
+        MOVES,
+        CLOCK_JUMP
+    }
 
-@ParameterizedTest
-@EnumSource
-void workingDevicesRaiseNoAlarm(Fault fault) {
-for (long seed = 1; seed <= Long.getLong("watchdog.seedCount", 2); seed++) {
-startDevices(seed);
-// Short faults end without a failover.
-injectFault(fault, seed % 2 == 0 ? scheduler.drawLogUniform(250, 1000) : scheduler.drawLogUniform(1000, 20_000));
-scenario.cluster.removeFaults();
-scenario.waitUntilHandled("rig/*");
-scheduler.runFor(10_000);
-assertThat(alarmedMailboxes).as("seed %d", seed).isEmpty();
-scenario.stopTraffic();
-scheduler.runUntil(() -> alarmedMailboxes.size() == DEVICE_COUNT, 10_000);
-assertThat(alarmedMailboxes).as("seed %d", seed).hasSize(DEVICE_COUNT);
-scenario.finishAndCheck();
-}
-}
+    @ParameterizedTest
+    @EnumSource
+    void workingDevicesRaiseNoAlarm(Fault fault) {
+        for (long seed = 1; seed <= Long.getLong("watchdog.seedCount", 2); seed++) {
+            startDevices(seed);
+            // Short faults end without a failover.
+            injectFault(
+                    fault,
+                    seed % 2 == 0 ? scheduler.drawLogUniform(250, 1000) : scheduler.drawLogUniform(1000, 20_000));
+            scenario.cluster.removeFaults();
+            scenario.waitUntilHandled("rig/*");
+            scheduler.runFor(10_000);
+            assertThat(alarmedMailboxes).as("seed %d", seed).isEmpty();
+            scenario.stopTraffic();
+            scheduler.runUntil(() -> alarmedMailboxes.size() == DEVICE_COUNT, 10_000);
+            assertThat(alarmedMailboxes).as("seed %d", seed).hasSize(DEVICE_COUNT);
+            scenario.finishAndCheck();
+        }
+    }
 
-@Test
-void silentDeviceRaisesAlarmWhileItsMailboxKeepsMoving() {
-startDevices(1);
-moveContinuously(1500);
-scenario.stopTraffic();
-for (int second = 0; second < 10 && alarmedMailboxes.size() < DEVICE_COUNT; second++) {
-moveContinuously(1000);
-}
-assertThat(alarmedMailboxes).hasSize(DEVICE_COUNT);
-}
+    @Test
+    void silentDeviceRaisesAlarmWhileItsMailboxKeepsMoving() {
+        startDevices(1);
+        moveContinuously(1500);
+        scenario.stopTraffic();
+        for (int second = 0; second < 10 && alarmedMailboxes.size() < DEVICE_COUNT; second++) {
+            moveContinuously(1000);
+        }
+        assertThat(alarmedMailboxes).hasSize(DEVICE_COUNT);
+    }
 
-private void injectFault(Fault fault, long durationMs) {
-List<SimulatedMachine> machines = scenario.cluster.getMachines();
-switch (fault) {
-case FREEZE -> owner.pause();
-case FREEZE_ALL -> machines.forEach(SimulatedMachine::pause);
-case FREEZE_FOLLOWERS -> machines.stream().filter(machine -> machine != owner).forEach(SimulatedMachine::pause);
-case FLAPPING -> {
-for (int count = 0; count < 10; count++) {
-owner.pause();
-scheduler.runFor(Math.min(durationMs, 1500));
-owner.resume();
-scheduler.runFor(scheduler.drawLogUniform(1, 100));
-}
-}
-case KILL -> owner.kill();
-case POWER_LOSS -> owner.cutPower();
-case ISOLATION -> scenario.cluster.getNetwork().isolateHost(owner.getHost());
-case RESTART_ALL -> machines.forEach(SimulatedMachine::cutPower);
-case SLOW_DISKS -> machines.forEach(machine -> machine.setMaxDiskLatencyNanos(500 * Scheduler.NANOS_PER_MS));
-case FULL_BACKLOG -> handlerDurationMs = 400;
-case MOVES -> moveContinuously(Math.min(durationMs, 4000));
-case CLOCK_JUMP -> owner.getHost().setWallClockOffsetMs(3_600_000);
-}
-scheduler.runFor(durationMs);
-handlerDurationMs = 0;
-}
+    private void injectFault(Fault fault, long durationMs) {
+        List<SimulatedMachine> machines = scenario.cluster.getMachines();
+        switch (fault) {
+            case FREEZE -> owner.pause();
+            case FREEZE_ALL -> machines.forEach(SimulatedMachine::pause);
+            case FREEZE_FOLLOWERS ->
+                machines.stream().filter(machine -> machine != owner).forEach(SimulatedMachine::pause);
+            case FLAPPING -> {
+                for (int count = 0; count < 10; count++) {
+                    owner.pause();
+                    scheduler.runFor(Math.min(durationMs, 1500));
+                    owner.resume();
+                    scheduler.runFor(scheduler.drawLogUniform(1, 100));
+                }
+            }
+            case KILL -> owner.kill();
+            case POWER_LOSS -> owner.cutPower();
+            case ISOLATION -> scenario.cluster.getNetwork().isolateHost(owner.getHost());
+            case RESTART_ALL -> machines.forEach(SimulatedMachine::cutPower);
+            case SLOW_DISKS ->
+                machines.forEach(machine -> machine.setMaxDiskLatencyNanos(500 * Scheduler.NANOS_PER_MS));
+            case FULL_BACKLOG -> handlerDurationMs = 400;
+            case MOVES -> moveContinuously(Math.min(durationMs, 4000));
+            case CLOCK_JUMP -> owner.getHost().setWallClockOffsetMs(3_600_000);
+        }
+        scheduler.runFor(durationMs);
+        handlerDurationMs = 0;
+    }
 
-private void moveContinuously(long durationMs) {
-long endMs = scheduler.getNowMs() + durationMs;
-for (int index = 1; scheduler.getNowMs() < endMs; index++) {
-scenario.moveMailbox("rig/*", scenario.getMachine(index % 3));
-}
-}
+    private void moveContinuously(long durationMs) {
+        long endMs = scheduler.getNowMs() + durationMs;
+        for (int index = 1; scheduler.getNowMs() < endMs; index++) {
+            scenario.moveMailbox("rig/*", scenario.getMachine(index % 3));
+        }
+    }
 
-/** Even devices have a timer that each message resets, and odd ones a repeating check for new messages. */
-private void startDevices(long seed) {
-alarmedMailboxes.clear();
-scenario = new Scenario(seed, ClusterSpec.ofMachines(3).withQueueLimits(1500, 1 << 20, 1000));
-scheduler = scenario.scheduler;
-owner = scenario.getMachine(0);
-SenderHistory sender = scenario.openSender(null);
-List<SendStream> streams = new ArrayList<>();
-Set<String> periodicMailboxes = new TreeSet<>();
-for (int index = 0; index < DEVICE_COUNT; index++) {
-MailboxHistory mailbox = scenario.createMailbox("rig/" + index, owner, "watchdog");
-streams.add(sender.getStream(mailbox.name));
-if (index % 2 == 1) {
-periodicMailboxes.add(mailbox.name);
-}
-}
-scenario.cluster.getHandlers().setBehavior(run -> runWatchdog(run, periodicMailboxes.contains(run.getInvocation().mailbox())));
-scenario.history.addListener(new HistoryListener() {
-@Override
-public void onLogLine(MailboxHistory mailbox, LogLine line) {
-alarmedMailboxes.add(mailbox.name);
-}
-});
-for (SendStream stream : streams) {
-scenario.startTraffic(stream, SEND_PERIOD_MS * 1000L);
-scheduler.runFor(SEND_PERIOD_MS / DEVICE_COUNT);
-}
-scheduler.runFor(scheduler.drawLogUniform(500, 3000));
-}
+    /** Even devices have a timer that each message resets, and odd ones a repeating check for new messages. */
+    private void startDevices(long seed) {
+        alarmedMailboxes.clear();
+        scenario = new Scenario(seed, ClusterSpec.ofMachines(3).withQueueLimits(1500, 1 << 20, 1000));
+        scheduler = scenario.scheduler;
+        owner = scenario.getMachine(0);
+        SenderHistory sender = scenario.openSender(null);
+        List<SendStream> streams = new ArrayList<>();
+        Set<String> periodicMailboxes = new TreeSet<>();
+        for (int index = 0; index < DEVICE_COUNT; index++) {
+            MailboxHistory mailbox = scenario.createMailbox("rig/" + index, owner, "watchdog");
+            streams.add(sender.getStream(mailbox.name));
+            if (index % 2 == 1) {
+                periodicMailboxes.add(mailbox.name);
+            }
+        }
+        scenario.cluster
+                .getHandlers()
+                .setBehavior(run -> runWatchdog(
+                        run, periodicMailboxes.contains(run.getInvocation().mailbox())));
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onLogLine(MailboxHistory mailbox, LogLine line) {
+                alarmedMailboxes.add(mailbox.name);
+            }
+        });
+        for (SendStream stream : streams) {
+            scenario.startTraffic(stream, SEND_PERIOD_MS * 1000L);
+            scheduler.runFor(SEND_PERIOD_MS / DEVICE_COUNT);
+        }
+        scheduler.runFor(scheduler.drawLogUniform(500, 3000));
+    }
 
-private void runWatchdog(Run run, boolean isPeriodic) {
-ReceivedMessage message = run.getInvocation().message();
-if (message != null) {
-run.setDurationMs(handlerDurationMs);
-if (!isPeriodic || message.sequence() == 1) {
-run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, isPeriodic));
-}
-} else if (run.getInvocation().handler() == Handler.TIMER && !(isPeriodic && followsMessage(run))) {
-run.emitEffect(new Effect.Log("silent"));
-run.emitEffect(new Effect.CancelTimer("silence"));
-}
-}
+    private void runWatchdog(Run run, boolean isPeriodic) {
+        ReceivedMessage message = run.getInvocation().message();
+        if (message != null) {
+            run.setDurationMs(handlerDurationMs);
+            if (!isPeriodic || message.sequence() == 1) {
+                run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, isPeriodic));
+            }
+        } else if (run.getInvocation().handler() == Handler.TIMER && !(isPeriodic && followsMessage(run))) {
+            run.emitEffect(new Effect.Log("silent"));
+            run.emitEffect(new Effect.CancelTimer("silence"));
+        }
+    }
 
-/** Returns whether a message ran between the previous expiration and {@code run}. */
-private static boolean followsMessage(Run run) {
-Handler previous = run.getParent().getInvocation().handler();
-return previous == Handler.MESSAGE || (previous != Handler.TIMER && followsMessage(run.getParent()));
-}
+    /** Returns whether a message ran between the previous expiration and {@code run}. */
+    private static boolean followsMessage(Run run) {
+        Handler previous = run.getParent().getInvocation().handler();
+        return previous == Handler.MESSAGE || (previous != Handler.TIMER && followsMessage(run.getParent()));
+    }
 }
