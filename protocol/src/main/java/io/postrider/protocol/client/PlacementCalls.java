@@ -1,5 +1,7 @@
 package io.postrider.protocol.client;
 
+import io.postrider.protocol.rpc.Operation;
+import java.util.concurrent.TimeUnit;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that put mailboxes on targets: create, move and the planning of moves. */
 final class PlacementCalls {
     private static final int MAX_MOVE_RETRIES = 3;
+private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
     private static final int MAX_INTERLEAVED_TARGETS = 16;
 
     private final Router router;
@@ -158,8 +161,8 @@ final class PlacementCalls {
     private record InitialCode(
             List<GroupSpec> groups, @Nullable String controller) {}
 
-    /** Moves one mailbox, and chooses another shard if the destination stalls or fails over to outside the target. */
-    private static final class ItemMove {
+    /** Moves one mailbox at most once. It chooses another shard only if the move was aborted. */
+private final class ItemMove {
         private final BulkRun<OperationResult.Located>.Item item;
         private final Target target;
         private final SharedResolutions resolutions;
@@ -186,20 +189,24 @@ final class PlacementCalls {
                     item.succeed(located);
                     return;
                 }
-                item.markChanged();
-                retryOrFail(new Failure(
+                item.markChanged(); retryOrFail(this::awaitLeadershipReturn, new Failure(
                         ErrorCode.MOVE_ABORTED,
                         "mailbox '" + item.getName() + "' is on "
                                 + located.node().getName()
                                 + ", outside the target, because its destination failed over"));
             } else {
-                retryOrFail((Failure) result);
+                retryOrFail(this::startAttempt, (Failure) result);
             }
         }
 
-        private void retryOrFail(Failure failure) {
-            if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < MAX_MOVE_RETRIES) {
-                startAttempt();
+        /** The resolution waits until a node of the target leads again, and fails if none is alive. */
+private void awaitLeadershipReturn() {
+Runnable locate = () -> resolutions.resolveTarget(item, target, retryCount, _ -> item.attemptOperation(new Operation.Locate(), this::onResult), item::fail);
+item.setStep(router.getLoop().schedule(LEADERSHIP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, locate));
+}
+
+private void retryOrFail(Runnable retry, Failure failure) {
+if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < MAX_MOVE_RETRIES) { retry.run();
             } else {
                 item.fail(failure);
             }

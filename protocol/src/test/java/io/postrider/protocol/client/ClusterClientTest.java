@@ -1,5 +1,6 @@
 package io.postrider.protocol.client;
 
+import io.postrider.protocol.model.RequestId;
 import static io.postrider.protocol.routing.ModelCluster.getDataShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,7 +141,7 @@ class ClusterClientTest {
     }
 
     @Test
-    void retriesMoveWithNewRequestIdsUntilItReachesTheTarget() {
+    void repeatsAnAbortedMoveButOnlyLocatesAfterAnArrival() {
         var mailbox = cluster.shards.createMailbox("box", getDataShard(0));
         List<Topology.NodeEntry> nodes =
                 cluster.loop.awaitResult(client.getTopology()).getNodes();
@@ -164,7 +165,7 @@ class ClusterClientTest {
                         .items()
                         .getFirst())
                 .map(item -> item.requestId().sequence())
-                .containsExactly(1L, 2L, 3L, 4L);
+                .containsExactly(1L, 2L, RequestId.NONE.sequence(), 3L);
     }
 
     private static List<MailboxSpec> listSpecs(int count, Target target) {

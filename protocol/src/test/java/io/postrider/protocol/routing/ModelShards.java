@@ -39,7 +39,7 @@ public final class ModelShards {
         public final Map<String, List<Integer>> valuesBySender = new HashMap<>();
         public final Map<Integer, SenderIdentity> channels = new HashMap<>();
         public MailboxLocation location;
-        /** The results of the next move operations. */
+        /** The results of the next move and locate operations. */
         public final ArrayDeque<OperationResult> moveResults = new ArrayDeque<>();
 
         public boolean full;
@@ -169,7 +169,8 @@ public final class ModelShards {
                 mailbox.channels.remove(close.channelId());
                 yield OperationResult.COMPLETED;
             }
-            case Operation.Locate _ ->
+            case Operation.Locate _ when !mailbox.moveResults.isEmpty() -> mailbox.moveResults.remove();
+case Operation.Locate _ ->
                 new OperationResult.Located(mailbox.location, new NodeInfo(1, "", 0, 1, "", "", ""));
             case Operation.Move _ -> mailbox.moveResults.remove();
             default -> OperationResult.COMPLETED;
