@@ -1,7 +1,5 @@
 package io.postrider.protocol.client;
 
-import io.postrider.protocol.rpc.Operation;
-import java.util.concurrent.TimeUnit;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -15,6 +13,7 @@ import io.postrider.protocol.routing.CreationDispatcher;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TargetResolver;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that put mailboxes on targets: create, move and the planning of moves. */
 final class PlacementCalls {
     private static final int MAX_MOVE_RETRIES = 3;
-private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
+    private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
     private static final int MAX_INTERLEAVED_TARGETS = 16;
 
     private final Router router;
@@ -162,7 +162,7 @@ private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
             List<GroupSpec> groups, @Nullable String controller) {}
 
     /** Moves one mailbox at most once. It chooses another shard only if the move was aborted. */
-private final class ItemMove {
+    private final class ItemMove {
         private final BulkRun<OperationResult.Located>.Item item;
         private final Target target;
         private final SharedResolutions resolutions;
@@ -189,24 +189,33 @@ private final class ItemMove {
                     item.succeed(located);
                     return;
                 }
-                item.markChanged(); retryOrFail(this::awaitLeadershipReturn, new Failure(
-                        ErrorCode.MOVE_ABORTED,
-                        "mailbox '" + item.getName() + "' is on "
-                                + located.node().getName()
-                                + ", outside the target, because its destination failed over"));
+                item.markChanged();
+                retryOrFail(
+                        this::awaitLeadershipReturn,
+                        new Failure(
+                                ErrorCode.MOVE_ABORTED,
+                                "mailbox '" + item.getName() + "' is on "
+                                        + located.node().getName()
+                                        + ", outside the target, because its destination failed over"));
             } else {
                 retryOrFail(this::startAttempt, (Failure) result);
             }
         }
 
         /** The resolution waits until a node of the target leads again, and fails if none is alive. */
-private void awaitLeadershipReturn() {
-Runnable locate = () -> resolutions.resolveTarget(item, target, retryCount, _ -> item.attemptOperation(new Operation.Locate(), this::onResult), item::fail);
-item.setStep(router.getLoop().schedule(LEADERSHIP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, locate));
-}
+        private void awaitLeadershipReturn() {
+            Runnable locate = () -> resolutions.resolveTarget(
+                    item,
+                    target,
+                    retryCount,
+                    _ -> item.attemptOperation(new Operation.Locate(), this::onResult),
+                    item::fail);
+            item.setStep(router.getLoop().schedule(LEADERSHIP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, locate));
+        }
 
-private void retryOrFail(Runnable retry, Failure failure) {
-if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < MAX_MOVE_RETRIES) { retry.run();
+        private void retryOrFail(Runnable retry, Failure failure) {
+            if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < MAX_MOVE_RETRIES) {
+                retry.run();
             } else {
                 item.fail(failure);
             }

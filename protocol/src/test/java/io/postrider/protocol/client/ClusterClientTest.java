@@ -1,12 +1,12 @@
 package io.postrider.protocol.client;
 
-import io.postrider.protocol.model.RequestId;
 import static io.postrider.protocol.routing.ModelCluster.getDataShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.ModelCluster;
 import io.postrider.protocol.rpc.DataRequest;

@@ -170,7 +170,7 @@ public final class ModelShards {
                 yield OperationResult.COMPLETED;
             }
             case Operation.Locate _ when !mailbox.moveResults.isEmpty() -> mailbox.moveResults.remove();
-case Operation.Locate _ ->
+            case Operation.Locate _ ->
                 new OperationResult.Located(mailbox.location, new NodeInfo(1, "", 0, 1, "", "", ""));
             case Operation.Move _ -> mailbox.moveResults.remove();
             default -> OperationResult.COMPLETED;

@@ -23,6 +23,6 @@ public interface HostListener {
     /** Called once per heartbeat period. Periodic work done here costs an idle loop no wake-up of its own. */
     default void onTick(long tickNumber) {}
 
-    /** A write or fsync failed. All replicas of the loop have stopped, and the process should exit. */
+    /** A write or fsync failed, or the node is {@link SupersededException superseded}. All replicas of the loop have stopped, and the process should exit. */
     void onFatalError(IOException cause);
 }

@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.Incarnations;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.wire.Message;
@@ -14,10 +15,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The restart rule. A replica whose disk may be older than its promises asks its peers for their term and log position.
  * It takes no part in consensus until they have answered, and does not campaign until its log has reached theirs.
+ * A peer saves the replica's new incarnation before it answers, and then ignores every other copy of the directory.
  *
  * <p>Every answer that carries the nonce was given after the restart, so any one answer per peer is enough. Keeping the
  * lowest position ends the wait for an uncommitted tail that has vanished, and does not rise with the log of a busy leader.
@@ -25,21 +28,47 @@ import java.util.concurrent.TimeUnit;
 final class Recovery {
     private static final int ANSWER_TIMEOUT_MS = 3000;
 
+    /** The step is random, so that two copies of a directory do not take the same number. */
+    private static final long MAX_INCARNATION_STEP = 1L << 36;
+
     private final ReplicaContext context;
     private final ShardLog log;
     private final long nonce;
     private final Map<Long, Message.StateResponse> answers = new TreeMap<>();
     private final Map<Long, Long> lastAnswerNanos = new TreeMap<>();
+
+    /** The required position that an earlier process with the same watermark had learned. */
+    private final @Nullable LogPosition savedTarget;
+
     private long highestTerm;
     private boolean isDiskTrusted;
+    private boolean isIncarnationDurable;
 
     Recovery(ReplicaContext context) {
         this.context = context;
         log = context.log();
         nonce = context.getLoop().getRandom().nextLong() | 1;
+        savedTarget = log.getRecoveryTarget();
+        isIncarnationDurable = savedTarget != null;
+        if (savedTarget == null) {
+            startIncarnation();
+        }
+    }
+
+    private void startIncarnation() {
+        long step = context.getLoop().getRandom().nextLong(1, MAX_INCARNATION_STEP);
+        Incarnations known = log.getIncarnations();
+        log.setIncarnations(known.withNumber(context.getNodeId(), known.getNumber(context.getNodeId()) + step));
+        context.store().runWhenDurable(() -> {
+            isIncarnationDurable = true;
+            sendQueries();
+        });
     }
 
     void sendQueries() {
+        if (!isIncarnationDurable) {
+            return;
+        }
         Map<Long, NodeInfo> peers = new TreeMap<>();
         for (Membership membership : listMemberships()) {
             Memberships.listMembers(membership).forEach(node -> peers.put(node.id(), node));
@@ -73,7 +102,7 @@ final class Recovery {
     }
 
     boolean hasAllAnswers() {
-        return isDiskTrusted || listMissingNodes().isEmpty();
+        return isDiskTrusted || savedTarget != null || listMissingNodes().isEmpty();
     }
 
     /** Returns whether a log that ends at {@code last} has everything that this replica may have acknowledged. */
@@ -91,8 +120,15 @@ final class Recovery {
                 + "waiting for a leader to send the log up to index " + requiredIndex;
     }
 
+    LogPosition getRequiredPosition() {
+        LogPosition reported = getReportedPosition();
+        return savedTarget == null || isDiskTrusted || (listMissingNodes().isEmpty() && savedTarget.isAtLeast(reported))
+                ? reported
+                : savedTarget;
+    }
+
     /** A learner's log is no evidence of a commit, and may have a tail that no electable replica has. */
-    private LogPosition getRequiredPosition() {
+    private LogPosition getReportedPosition() {
         LogPosition required = LogPosition.ZERO;
         for (Map.Entry<Long, Message.StateResponse> entry : answers.entrySet()) {
             Message.StateResponse answer = entry.getValue();

@@ -1,6 +1,7 @@
 package io.postrider.replication.host;
 
 import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.FrameType;
@@ -8,9 +9,10 @@ import io.postrider.protocol.runtime.Peer;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.ReplicaContext;
-import io.postrider.replication.store.LogPosition;
+import io.postrider.replication.store.Incarnations;
 import io.postrider.replication.store.SegmentStore;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.wire.Envelope;
@@ -124,37 +126,89 @@ public final class ReplicaHost {
     private void onFrame(Peer sender, Slice frame) {
         for (Envelope envelope : Envelope.decodeFrame(frame)) {
             switch (envelope.message()) {
-                case Message.StateQuery query -> answerQuery(sender, query);
+                case Message.StateQuery query -> answerQuery(sender, query, envelope.incarnations());
                 case Message.StateResponse response -> adoptMembership(response.committed());
                 case Message.SnapshotOffer offer -> adoptMembership(offer.committed());
                 default -> {}
             }
-            ShardReplica replica = replicas.get(envelope.shardId());
-            if (replica != null
-                    && envelope.epoch()
-                            == Memberships.getEpoch(replica.getHandle().getMembership())) {
-                replica.onMessage(sender, envelope.message(), envelope.entries());
-            }
+            deliverMessage(sender, envelope);
         }
     }
 
+    private void deliverMessage(Peer sender, Envelope envelope) {
+        ShardLog log = store.findLog(envelope.shardId());
+        if (log == null) {
+            return;
+        }
+        mergeIncarnations(log, envelope.incarnations());
+        ShardReplica replica = replicas.get(envelope.shardId());
+        if (replica == null || envelope.epoch() != Memberships.getEpoch(log.getCommittedMembership())) {
+            return;
+        }
+        if (envelope.incarnations().getNumber(sender.getNodeId())
+                == log.getIncarnations().getNumber(sender.getNodeId())) {
+            replica.onMessage(sender, envelope.message(), envelope.entries());
+        } else if (envelope.message() instanceof Message.RaftMessage) {
+            // Tells the sender that it has been superseded.
+            batcher.send(sender, createEnvelope(log, new Message.StateQuery(0, log.getCommittedMembership())));
+        }
+    }
+
+    /** Returns whether {@code reported} has a higher number for some node. */
+    private boolean mergeIncarnations(ShardLog log, Incarnations reported) {
+        Incarnations known = log.getIncarnations();
+        Incarnations merged = known.mergeWith(reported);
+        if (isClosed || merged == known) {
+            return false;
+        }
+        NodeInfo self = environment.node();
+        ShardReplica replica = replicas.get(log.getShardId());
+        if (replica == null || merged.getNumber(self.id()) == known.getNumber(self.id())) {
+            log.setIncarnations(merged);
+        } else if (replica.isActive()) {
+            // If both processes recovered, they would supersede each other for ever.
+            onFatalError(new SupersededException(self));
+        } else {
+            replica.restartRecovery(merged);
+        }
+        return true;
+    }
+
     /** Recovering and deleted replicas answer too, and so does a node that never had one. */
-    private void answerQuery(Peer sender, Message.StateQuery query) {
+    private void answerQuery(Peer sender, Message.StateQuery query, Incarnations incarnations) {
+        adoptMembership(query.committed());
+        ShardLog existing = store.findLog(query.committed().shardId());
+        if (isClosed || (existing == null && query.nonce() == 0)) {
+            return;
+        }
+        ShardLog log = existing == null ? store.createLog(query.committed()) : existing;
+        boolean hasChanged = mergeIncarnations(log, incarnations);
         if (isClosed) {
             return;
         }
-        adoptMembership(query.committed());
-        int shardId = query.committed().shardId();
-        ShardLog log = store.findLog(shardId);
-        Message.StateResponse response = log == null
-                ? new Message.StateResponse(query.nonce(), 0, LogPosition.ZERO, query.committed(), List.of())
-                : new Message.StateResponse(
+        Envelope response = createEnvelope(
+                log,
+                new Message.StateResponse(
                         query.nonce(),
                         log.getTerm(),
                         log.getIndex().getLastPosition(),
                         log.getCommittedMembership(),
-                        log.listPendingMemberships());
-        batcher.send(sender, new Envelope(shardId, Memberships.getEpoch(response.committed()), response, List.of()));
+                        log.listPendingMemberships()));
+        // Queries are repeated, so only the first waits for a stalled disk.
+        if (log.areIncarnationsDurable()) {
+            batcher.send(sender, response);
+        } else if (hasChanged) {
+            store.runWhenDurable(() -> batcher.send(sender, response));
+        }
+    }
+
+    private static Envelope createEnvelope(ShardLog log, Message message) {
+        return new Envelope(
+                log.getShardId(),
+                Memberships.getEpoch(log.getCommittedMembership()),
+                log.getIncarnations(),
+                message,
+                List.of());
     }
 
     /** Creates, updates or deletes this node's replica if a committed membership is newer than the one it knows. */

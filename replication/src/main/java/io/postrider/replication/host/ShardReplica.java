@@ -16,6 +16,7 @@ import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.snapshot.Compactor;
 import io.postrider.replication.snapshot.SnapshotDownload;
 import io.postrider.replication.snapshot.SnapshotServer;
+import io.postrider.replication.store.Incarnations;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.ShardLog;
@@ -31,6 +32,8 @@ import org.slf4j.LoggerFactory;
 /** Connects the parts of one running replica: recovery, consensus, the state machine and snapshots. */
 final class ShardReplica implements ConsensusListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+    private static final String DIVERGENCE_REASON =
+            "its replicas have different histories, so it has stopped; 'postrider recover --accept-data-loss' keeps one";
 
     private final ReplicaContext context;
     private final ShardLog log;
@@ -45,6 +48,7 @@ final class ShardReplica implements ConsensusListener {
     private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
     private @Nullable SnapshotDownload download;
+    private boolean hasReceivedRaftMessage;
     private boolean isClosed;
 
     /** {@code onUnusable} must discard this replica, whose data is damaged or whose log has removed it. */
@@ -76,9 +80,28 @@ final class ShardReplica implements ConsensusListener {
             applier.restoreSnapshot(snapshot);
         }
         applier.scheduleBatch();
+        joinShard();
+    }
+
+    /** Returns whether this process has taken part in consensus as a replica with current data. */
+    boolean isActive() {
+        return hasReceivedRaftMessage && !log.isRecovering();
+    }
+
+    /** Recovers under a number above {@code incarnations}, in which another copy of the directory has superseded this one. */
+    void restartRecovery(Incarnations incarnations) {
+        stopConsensus();
+        log.startRecovery();
+        log.setIncarnations(incarnations);
+        joinShard();
+    }
+
+    private void joinShard() {
+        if (log.hasDiverged()) {
+            return;
+        }
         if (log.isRecovering()) {
             recovery = new Recovery(context);
-            recovery.sendQueries();
             advanceRecovery();
         } else {
             restartConsensus();
@@ -108,6 +131,9 @@ final class ShardReplica implements ConsensusListener {
 
     ReplicaStatus getStatus() {
         String waitReason = getLeaderId() == 0 ? "no leader: waiting for a quorum of the voters" : null;
+        if (log.hasDiverged()) {
+            waitReason = DIVERGENCE_REASON;
+        }
         LogPosition last = log.getIndex().getLastPosition();
         return new ReplicaStatus(
                 getRole(),
@@ -123,11 +149,18 @@ final class ShardReplica implements ConsensusListener {
 
     void onMessage(Peer sender, Message message, List<LogRecord> entries) {
         switch (message) {
+            case Message.Append append when isFromAnotherHistory(append, entries) -> stopDivergedReplica(sender);
+            case Message.Diverged _ -> {
+                if (Memberships.isMember(log.getEffectiveMembership(), sender.getNodeId())) {
+                    stopDivergedReplica(sender);
+                }
+            }
             case Message.RaftMessage raftMessage -> {
                 if (message instanceof Message.Append append) {
                     lag.onLeaderCommitted(append.term(), append.commitIndex());
                 }
                 if (consensus != null) {
+                    hasReceivedRaftMessage = true;
                     consensus.onMessage(sender, raftMessage, entries);
                     evictEntries();
                 }
@@ -216,6 +249,7 @@ final class ShardReplica implements ConsensusListener {
             cancelDownload();
             log.setCommittedMembership(Memberships.startEpoch(
                     log.getCommittedMembership(), context.environment().node()));
+            log.setDiverged(false);
             log.finishRecovery();
             restartConsensus();
             onMembershipCommitted();
@@ -354,8 +388,32 @@ final class ShardReplica implements ConsensusListener {
             for (NodeInfo node : Memberships.listMembers(log.getEffectiveMembership())) {
                 if (node.id() != context.getNodeId()) {
                     context.send(context.getPeer(node), query);
+                    if (log.hasDiverged()) {
+                        context.send(context.getPeer(node), new Message.Diverged());
+                    }
                 }
             }
+        }
+    }
+
+    /** Until its peers have answered, a recovering replica does not know whether a term is current. */
+    private boolean isFromAnotherHistory(Message.Append append, List<LogRecord> entries) {
+        return consensus != null
+                && append.term() >= log.getTerm()
+                && log.getIndex()
+                        .divergesFrom(append.previous(), append.previousDigest(), entries, log.getCommitIndex());
+    }
+
+    /** Each history may have acknowledged entries, so all members stop and keep their data for the operator. */
+    private void stopDivergedReplica(Peer sender) {
+        if (!log.hasDiverged()) {
+            LOGGER.error("shard {}: {}", log.getShardId(), DIVERGENCE_REASON);
+            log.setDiverged(true);
+            recovery = null;
+            stopConsensus();
+            cancelDownload();
+            context.send(sender, new Message.Diverged());
+            spreadMembership();
         }
     }
 
@@ -365,7 +423,10 @@ final class ShardReplica implements ConsensusListener {
         }
         if (consensus == null) {
             // The replica may have voted in this term and forgotten it.
-            log.setTermAndVote(Math.max(log.getTerm(), recovery.getHighestTerm()), context.getNodeId());
+            log.saveAnswers(
+                    recovery.getRequiredPosition(),
+                    Math.max(log.getTerm(), recovery.getHighestTerm()),
+                    context.getNodeId());
         }
         if (recovery.isSufficient(log.getIndex().getLastPosition())) {
             recovery = null;

@@ -9,7 +9,9 @@ import io.postrider.replication.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,9 @@ final class LeaderRole {
         startNanos = context.getLoop().getNanoTime();
         firstIndex = log.getIndex().getLastIndex() + 1;
         updateReplicators();
-        appendEntry(RecordType.TERM_START, Slice.EMPTY);
+        byte[] nonce = new byte[Long.BYTES];
+        context.getLoop().getRandom().nextBytes(nonce);
+        appendEntry(RecordType.TERM_START, Slice.of(nonce));
     }
 
     List<FollowerHealth> listFollowers() {
@@ -168,7 +172,7 @@ final class LeaderRole {
         boolean isIdle = getReplicatedIndex() == log.getIndex().getLastIndex();
         idleTickCount = isIdle ? Math.min(idleTickCount + 1, IDLE_TICKS) : 0;
         long durableIndex = log.getDurableIndex();
-        boolean isFollowerAhead = false;
+        Set<Long> aheadNodeIds = new HashSet<>();
         for (Replicator replicator : replicators) {
             FollowerHealth health = replicator.getHealth();
             health.onTick();
@@ -177,13 +181,18 @@ final class LeaderRole {
                         && health.getRoundTripMs() < MAX_DEFERRING_ROUND_TRIP_MS
                         && tickNumber % TICKS_PER_ROUND_TRIP_SAMPLE != 0);
             }
-            isFollowerAhead |= health.isVoter() && health.getMatchIndex() > durableIndex;
+            if (health.getMatchIndex() > durableIndex) {
+                aheadNodeIds.add(health.getNode().id());
+            }
         }
-        stalledTickCount = isFollowerAhead && durableIndex == durableIndexAtTick ? stalledTickCount + 1 : 0;
+        // A stalled disk cannot vote either. Without a successor, the leader stays to report it.
+        boolean isReplaceable = !aheadNodeIds.isEmpty()
+                && Memberships.isQuorum(log.getEffectiveMembership(), context.getFailureDomain(), aheadNodeIds);
+        stalledTickCount = isReplaceable && durableIndex == durableIndexAtTick ? stalledTickCount + 1 : 0;
         durableIndexAtTick = durableIndex;
     }
 
-    /** Returns false if no quorum responds, or if the local disk has stalled while another has not. */
+    /** Returns false if no quorum responds, or if the local disk has stalled while those of a quorum have not. */
     boolean canCommit() {
         return findQuorumValue(replicator -> replicator.getHealth().isSilentFor(QUORUM_TIMEOUT_COUNT) ? 0 : 1) > 0
                 && stalledTickCount <= DISK_TIMEOUT_COUNT * context.getTimeoutTicks(0);

@@ -6,6 +6,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.replication.store.Incarnations;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.SegmentStore;
 import io.postrider.replication.store.ShardLog;
@@ -50,8 +51,15 @@ public record ReplicaContext(HostEnvironment environment, SegmentStore store, Fr
     }
 
     public void send(Peer peer, Message message, List<LogRecord> entries) {
+        Incarnations incarnations =
+                message instanceof Message.StateQuery ? log.getIncarnations() : log.getMemberIncarnations();
         batcher.send(
                 peer,
-                new Envelope(log.getShardId(), Memberships.getEpoch(log.getCommittedMembership()), message, entries));
+                new Envelope(
+                        log.getShardId(),
+                        Memberships.getEpoch(log.getCommittedMembership()),
+                        incarnations,
+                        message,
+                        entries));
     }
 }

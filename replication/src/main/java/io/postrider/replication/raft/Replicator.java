@@ -165,7 +165,8 @@ final class Replicator {
                 health.getRoundTripMs(),
                 isDeferrable,
                 health.getBaseRoundTripMs(),
-                leader.getIdleDelayMs());
+                leader.getIdleDelayMs(),
+                index.getDigest(previousIndex));
         context.send(peer, append, entries);
     }
 }

@@ -44,7 +44,8 @@ public final class SnapshotDownload implements Cancellable {
                 snapshot.salt(),
                 snapshot.position(),
                 snapshot.byteCount(),
-                snapshot.blockBytes());
+                snapshot.blockBytes(),
+                snapshot.digest());
         file = new SnapshotFile(context, copy.fileId());
         onWritten(0);
     }

@@ -24,6 +24,7 @@ final class SnapshotWriter implements Cancellable {
     private final ReplicaContext context;
     private final long startNanos;
     private final LogPosition logPosition;
+    private final int digest;
     private final Consumer<@Nullable SnapshotInfo> onFinished;
     private final long fileId;
     private final SnapshotFile file;
@@ -43,6 +44,7 @@ final class SnapshotWriter implements Cancellable {
         startNanos = context.getLoop().getNanoTime();
         this.source = source;
         this.logPosition = logPosition;
+        digest = context.log().getIndex().getDigest(logPosition.index());
         this.onFinished = onFinished;
         fileId = context.getLoop().getRandom().nextLong();
         file = new SnapshotFile(context, fileId);
@@ -67,7 +69,7 @@ final class SnapshotWriter implements Cancellable {
         Slice bytes = Objects.requireNonNull(source).readChunk();
         if (bytes == null) {
             closeSource();
-            SnapshotInfo snapshot = new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes);
+            SnapshotInfo snapshot = new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes, digest);
             DiskQueue.Update write = takeWrite();
             submitUpdate(
                     () -> {

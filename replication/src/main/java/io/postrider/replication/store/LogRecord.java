@@ -19,6 +19,13 @@ public record LogRecord(RecordType type, int shardId, long index, long term, Sli
         return HEADER_BYTES + payload.length();
     }
 
+    /** Returns 0 for an empty payload. */
+    int computePayloadChecksum() {
+        CRC32C checksum = new CRC32C();
+        checksum.update(payload.array(), payload.offset(), payload.length());
+        return (int) checksum.getValue();
+    }
+
     /**
      * Appends the header and payload to {@code parts}.
      *

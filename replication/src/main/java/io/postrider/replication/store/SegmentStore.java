@@ -74,7 +74,11 @@ public final class SegmentStore {
 
     /** Creates an empty log that is marked as recovering. */
     public ShardLog createLog(Membership membership) {
-        ShardLog log = new ShardLog(this, new ShardState(0, 0, 0, 0, true, membership, null), new EntryIndex(), false);
+        ShardLog log = new ShardLog(
+                this,
+                new ShardState(0, 0, 0, 0, true, membership, null, List.of(), false, null),
+                new EntryIndex(),
+                false);
         logs.put(membership.shardId(), log);
         log.saveState();
         return log;

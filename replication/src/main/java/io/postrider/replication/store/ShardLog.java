@@ -18,11 +18,16 @@ public final class ShardLog {
     private long commitIndex;
     private long lostIndex;
     private boolean isRecovering;
+    private boolean hasDiverged;
     private Membership committedMembership;
+    private @Nullable LogPosition recoveryTarget;
+    private Incarnations incarnations;
+    private Incarnations memberIncarnations;
     private @Nullable SnapshotInfo snapshot;
     private long durableIndex;
     private long resetBatchNumber;
     private long recoveredBatchNumber;
+    private long incarnationsBatchNumber;
     private long notifiedBatchNumber;
     private long retainedIndex;
     private Runnable durabilityListener = () -> {};
@@ -36,6 +41,10 @@ public final class ShardLog {
         lostIndex = state.lostIndex();
         isRecovering = state.isRecovering() || !isDiskCurrent;
         committedMembership = state.membership();
+        recoveryTarget = isDiskCurrent ? state.recoveryTarget() : null;
+        hasDiverged = state.hasDiverged();
+        incarnations = new Incarnations(state.incarnations());
+        memberIncarnations = incarnations.selectMembers(committedMembership);
         snapshot = state.snapshot();
         LogPosition start = getSnapshotPosition();
         if (index.getBaseIndex() > start.index() || index.getLastIndex() < Math.max(start.index(), commitIndex)) {
@@ -46,9 +55,13 @@ public final class ShardLog {
             lostIndex = Math.max(lostIndex, commitIndex);
             commitIndex = start.index();
             isRecovering = true;
+            recoveryTarget = null;
             index.reset(start);
         } else if (index.getPosition(index.getBaseIndex()).term() == EntryIndex.UNKNOWN_TERM) {
             index.removeThrough(start);
+        }
+        if (snapshot != null) {
+            index.restoreDigests(snapshot);
         }
         durableIndex = index.getLastIndex();
         cache = new EntryCache(index, store.getCacheBudget(), store.getBulkQueue());
@@ -89,8 +102,26 @@ public final class ShardLog {
         return lostIndex;
     }
 
+    /** Returns null unless the peers have answered the recovery in progress. */
+    public @Nullable LogPosition getRecoveryTarget() {
+        return recoveryTarget;
+    }
+
+    /** Saves the result of a recovery's queries in one record. */
+    public void saveAnswers(LogPosition target, long newTerm, long votedNodeId) {
+        recoveryTarget = target;
+        setTermAndVote(newTerm, votedNodeId);
+    }
+
+    public void startRecovery() {
+        recoveryTarget = null;
+        isRecovering = true;
+        saveState();
+    }
+
     public void finishRecovery() {
         isRecovering = false;
+        recoveryTarget = null;
         lostIndex = 0;
         saveState();
         recoveredBatchNumber = store.getWriter().getLastBatchNumber();
@@ -99,6 +130,34 @@ public final class ShardLog {
     /** Returns whether a restart of the process would find the recovery finished. */
     public boolean isDurablyRecovered() {
         return !isRecovering && recoveredBatchNumber <= store.getWriter().getDurableBatchCount();
+    }
+
+    public boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    public void setDiverged(boolean isDiverged) {
+        hasDiverged = isDiverged;
+        saveState();
+    }
+
+    public Incarnations getIncarnations() {
+        return incarnations;
+    }
+
+    /** Returns the incarnations without those of former members. */
+    public Incarnations getMemberIncarnations() {
+        return memberIncarnations;
+    }
+
+    public void setIncarnations(Incarnations newIncarnations) {
+        incarnations = newIncarnations;
+        saveState();
+        incarnationsBatchNumber = store.getWriter().getLastBatchNumber();
+    }
+
+    public boolean areIncarnationsDurable() {
+        return incarnationsBatchNumber <= store.getWriter().getDurableBatchCount();
     }
 
     public long getCommitIndex() {
@@ -222,6 +281,8 @@ public final class ShardLog {
         committedMembership = membership;
         lostIndex = isHistoryValid ? Math.max(lostIndex, commitIndex) : 0;
         isRecovering = true;
+        recoveryTarget = null;
+        hasDiverged &= isHistoryValid;
         replaceContent(null);
     }
 
@@ -266,14 +327,24 @@ public final class ShardLog {
     }
 
     LogRecord createStateRecord() {
-        ShardState state =
-                new ShardState(term, votedFor, commitIndex, lostIndex, isRecovering, committedMembership, snapshot);
+        ShardState state = new ShardState(
+                term,
+                votedFor,
+                commitIndex,
+                lostIndex,
+                isRecovering,
+                committedMembership,
+                snapshot,
+                incarnations.entries(),
+                hasDiverged,
+                recoveryTarget);
         LogPosition last = index.getLastPosition();
         return new LogRecord(
                 RecordType.SHARD_STATE, getShardId(), last.index(), last.term(), ShardState.CODEC.encode(state));
     }
 
     public void saveState() {
+        memberIncarnations = incarnations.selectMembers(committedMembership);
         LogRecord record = createStateRecord();
         store.reserveSpace(record.getByteCount());
         store.getWriter().appendRecord(record);
@@ -287,6 +358,9 @@ public final class ShardLog {
         LogPosition start = newSnapshot == null ? LogPosition.ZERO : newSnapshot.position();
         cache.removeRange(index.getBaseIndex() + 1, index.getLastIndex());
         index.reset(start);
+        if (newSnapshot != null) {
+            index.restoreDigests(newSnapshot);
+        }
         commitIndex = start.index();
         durableIndex = start.index();
         replaceSnapshot(newSnapshot);

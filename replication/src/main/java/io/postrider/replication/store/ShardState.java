@@ -2,6 +2,7 @@ package io.postrider.replication.store;
 
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Codec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param votedFor a node id, or 0
  * @param lostIndex the highest committed index that damage has removed from this replica, or 0
  * @param membership the newest membership known to be committed, which may be ahead of the log
+ * @param hasDiverged whether two members were found to have different histories
+ * @param recoveryTarget the position that a recovering replica must reach, once its peers have answered
  */
 record ShardState(
         long term,
@@ -18,6 +21,9 @@ record ShardState(
         long lostIndex,
         boolean isRecovering,
         Membership membership,
-        @Nullable SnapshotInfo snapshot) {
+        @Nullable SnapshotInfo snapshot,
+        List<Incarnations.Entry> incarnations,
+        boolean hasDiverged,
+        @Nullable LogPosition recoveryTarget) {
     static final Codec<ShardState> CODEC = Codec.ofStored(ShardState.class);
 }

@@ -8,8 +8,9 @@ import java.util.HexFormat;
  * @param fileId a random number that names this node's copy
  * @param salt a random number in the checksums, which all copies share
  * @param position the last entry that the snapshot includes
+ * @param digest the {@link EntryIndex#getDigest digest} of that entry
  */
-public record SnapshotInfo(long fileId, long salt, LogPosition position, long byteCount, int blockBytes) {
+public record SnapshotInfo(long fileId, long salt, LogPosition position, long byteCount, int blockBytes, int digest) {
     static final String FILE_PREFIX = "snapshot-";
 
     public SnapshotInfo {

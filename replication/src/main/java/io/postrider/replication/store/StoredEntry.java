@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 final class StoredEntry {
     final long term;
     final int byteCount;
+    final boolean isTermStart;
+    final int payloadChecksum;
+    int digest;
     Segment segment;
     long position;
 
@@ -23,5 +26,7 @@ final class StoredEntry {
         this.position = position;
         term = record.term();
         byteCount = record.getByteCount();
+        isTermStart = record.type() == RecordType.TERM_START;
+        payloadChecksum = record.computePayloadChecksum();
     }
 }

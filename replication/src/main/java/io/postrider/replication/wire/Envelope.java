@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.store.Incarnations;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.RecordType;
 import java.util.ArrayList;
@@ -14,10 +15,13 @@ import java.util.List;
  * A message with its address. A replication frame is a sequence of envelopes.
  *
  * @param epoch the number of forced recoveries in the sender's history of the shard
+ * @param incarnations those that the sender knows, with its own
  * @param entries the entries of an {@link Message.Append}
  */
-public record Envelope(int shardId, int epoch, Message message, List<LogRecord> entries) {
+public record Envelope(int shardId, int epoch, Incarnations incarnations, Message message, List<LogRecord> entries) {
     private static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
+
+    private static final Codec<Incarnations> INCARNATIONS_CODEC = Codec.of(Incarnations.class);
 
     /** Decodes a frame. The entries refer to its bytes. */
     public static List<Envelope> decodeFrame(Slice frame) {
@@ -26,20 +30,22 @@ public record Envelope(int shardId, int epoch, Message message, List<LogRecord> 
         while (reader.hasRemaining()) {
             int shardId = reader.readVarInt();
             int epoch = reader.readVarInt();
+            Incarnations incarnations = INCARNATIONS_CODEC.read(reader);
             Message message = MESSAGE_CODEC.read(reader);
             List<LogRecord> entries = message instanceof Message.Append append
                     ? readEntries(reader, shardId, append.previous().index() + 1)
                     : List.of();
-            envelopes.add(new Envelope(shardId, epoch, message, entries));
+            envelopes.add(new Envelope(shardId, epoch, incarnations, message, entries));
         }
         return envelopes;
     }
 
     /** Appends the encoding to {@code parts} without copying the payloads, and returns its size. */
     public int encode(List<Slice> parts) {
-        ByteWriter writer = new ByteWriter(64);
+        ByteWriter writer = new ByteWriter(128);
         writer.writeVarInt(shardId);
         writer.writeVarInt(epoch);
+        INCARNATIONS_CODEC.write(writer, incarnations);
         MESSAGE_CODEC.write(writer, message);
         if (message instanceof Message.Append) {
             ByteWriter headers = new ByteWriter(8 * entries.size());

@@ -23,6 +23,7 @@ public sealed interface Message {
      * @param isDeferrable marks an idle heartbeat, whose response may wait for the follower's own heartbeats
      * @param baseRoundTripMs the lowest round-trip time between the two nodes
      * @param idleDelayMs the time by which the leader lengthens its heartbeat period
+     * @param previousDigest the digest of the leader's log at {@code previous}
      */
     @Tag(1)
     record Append(
@@ -34,7 +35,8 @@ public sealed interface Message {
             int roundTripMs,
             boolean isDeferrable,
             int baseRoundTripMs,
-            int idleDelayMs)
+            int idleDelayMs,
+            int previousDigest)
             implements RaftMessage {}
 
     /**
@@ -87,6 +89,10 @@ public sealed interface Message {
     /** Reports that a downloaded snapshot failed verification. */
     @Tag(11)
     record SnapshotDamaged(long fileId) implements Message {}
+
+    /** Reports that two members have different histories, which stops the receiver too. */
+    @Tag(12)
+    record Diverged() implements Message {}
 
     /** The condition of a follower. */
     record Health(long appliedIndex, boolean isRecovering, boolean isDiskFull) {}

@@ -40,25 +40,46 @@ class DecoderFuzzTest {
         LogPosition position = new LogPosition(2, 5);
         List<LogRecord> entries = List.of(new LogRecord(RecordType.DATA, 7, 6, 2, Slice.of(new byte[3])));
         return Stream.of(
-                        new Envelope(7, 0, new Message.Append(2, 1, position, 4, 3, 0, false, 0, 0), entries),
                         new Envelope(
                                 7,
                                 0,
+                                Incarnations.EMPTY.withNumber(1, 5),
+                                new Message.Append(2, 1, position, 4, 3, 0, false, 0, 0, 1),
+                                entries),
+                        new Envelope(
+                                7,
+                                0,
+                                Incarnations.EMPTY.withNumber(1, 5),
                                 new Message.AppendResponse(2, 1, true, 6, new Message.Health(1, false, false)),
                                 List.of()),
-                        new Envelope(7, 0, new Message.VoteRequest(2, 1, true, position), List.of()),
                         new Envelope(
                                 7,
                                 0,
+                                Incarnations.EMPTY.withNumber(1, 5),
+                                new Message.VoteRequest(2, 1, true, position),
+                                List.of()),
+                        new Envelope(
+                                7,
+                                0,
+                                Incarnations.EMPTY.withNumber(1, 5),
                                 new Message.SnapshotOffer(
-                                        new SnapshotInfo(1, 1, position, 9, 32), StoreFixture.MEMBERSHIP),
+                                        new SnapshotInfo(1, 1, position, 9, 32, 1), StoreFixture.MEMBERSHIP),
                                 List.of()))
                 .map(envelope -> encodeFrame(List.of(envelope)));
     }
 
     static Stream<byte[]> createSegmentSeeds() throws IOException {
         ShardState state = new ShardState(
-                2, 1, 1, 0, false, StoreFixture.MEMBERSHIP, new SnapshotInfo(1, 1, new LogPosition(1, 1), 9, 32));
+                2,
+                1,
+                1,
+                0,
+                false,
+                StoreFixture.MEMBERSHIP,
+                new SnapshotInfo(1, 1, new LogPosition(1, 1), 9, 32, 1),
+                List.of(),
+                false,
+                null);
         ByteWriter records = new ByteWriter();
         RECORD_CODEC.write(records, new LogRecord(RecordType.SHARD_STATE, 7, 1, 1, ShardState.CODEC.encode(state)));
         RECORD_CODEC.write(records, new LogRecord(RecordType.DATA, 7, 2, 2, Slice.of(new byte[3])));

@@ -27,7 +27,7 @@ class TornRelocationTest {
             if (snapshotIndex > 0) {
                 ShardLog log = fixture.store.findLog(SHARD_ID);
                 log.setCommitIndex(snapshotIndex);
-                log.setSnapshot(new SnapshotInfo(1, 1, new LogPosition(1, snapshotIndex), 0, 32));
+                log.setSnapshot(new SnapshotInfo(1, 1, new LogPosition(1, snapshotIndex), 0, 32, 0));
                 log.retainEntriesAfter(Long.MAX_VALUE);
             }
             fixture.store.releaseSegments();

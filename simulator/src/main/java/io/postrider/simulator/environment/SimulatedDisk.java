@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
     private int openFileCount;
     private int refusedWriteCount;
     private boolean nextSyncFails;
+    private boolean refusesOverwrites;
 
     /** Sees the operations on a disk. */
     public interface Observer {
@@ -103,7 +104,14 @@ public final class SimulatedDisk implements Disk {
         capacityBytes = getUsedBytes() + freeBytes;
     }
 
+    /** Fills the disk as on a copy-on-write file system, where a preallocated file cannot be written either. */
+    public void refuseAllWrites() {
+        limitFreeBytes(0);
+        refusesOverwrites = true;
+    }
+
     public void removeFaults() {
+        refusesOverwrites = false;
         capacityBytes = UNLIMITED_BYTES;
         nextSyncFails = false;
     }
@@ -222,7 +230,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void write(long position, List<Slice> parts) throws IOException {
             requireOpen();
-            long maxSize = inode.getSize() + getFreeBytes();
+            long maxSize = refusesOverwrites ? 0 : inode.getSize() + getFreeBytes();
             int partPosition = Math.toIntExact(position);
             for (Slice part : parts) {
                 int length = Math.clamp(maxSize - partPosition, 0, part.length());

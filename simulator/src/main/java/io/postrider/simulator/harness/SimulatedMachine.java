@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** A failure domain: a host and its nodes. */
 public final class SimulatedMachine {
@@ -35,6 +36,34 @@ public final class SimulatedMachine {
         this.site = site;
         host = cluster.getNetwork().addHost(name);
         createNodes();
+    }
+
+    private SimulatedMachine(SimulatedMachine original) {
+        cluster = original.cluster;
+        region = original.region;
+        site = original.site;
+        host = cluster.getNetwork()
+                .addHost("copy-" + cluster.getNetwork().getHosts().size());
+        for (SimulatedNode node : original.nodes) {
+            NodeInfo info = node.getInfo();
+            SimulatedNode copy = new SimulatedNode(
+                    cluster,
+                    this,
+                    new NodeInfo(info.id(), getName(), info.port(), info.loopCount(), region, site, info.machine()),
+                    node + "." + getName());
+            Collections.copy(
+                    copy.getDisks(),
+                    node.getDisks().stream()
+                            .map(SimulatedDisk::copyAfterPowerLoss)
+                            .toList());
+            copy.getDisks().forEach(SimulatedDisk::removeFaults);
+            nodes.add(copy);
+        }
+    }
+
+    /** Returns a stopped machine with another address and copies of the data directories. The cluster does not list it. */
+    public SimulatedMachine createCopy() {
+        return new SimulatedMachine(this);
     }
 
     public Host getHost() {
@@ -114,10 +143,24 @@ public final class SimulatedMachine {
 
     /** Copies the disks now. The returned task cuts the power and puts the copies back. */
     public Runnable captureDiskImage() {
+        return captureDisks(SimulatedDisk::copyAfterPowerLoss);
+    }
+
+    /**
+     * Stops the nodes and copies their directories to other paths, which have no watermarks. The returned task stops
+     * them again and returns them to the old paths, whose watermarks are still valid.
+     */
+    public Runnable migrateDirectories() {
+        kill();
+        Runnable undo = captureDisks(SimulatedDisk::copyAfterProcessCrash);
+        cutPower();
+        return undo;
+    }
+
+    private Runnable captureDisks(UnaryOperator<SimulatedDisk> copyDisk) {
         Map<SimulatedNode, List<SimulatedDisk>> images = new LinkedHashMap<>();
-        nodes.forEach(node -> images.put(
-                node,
-                node.getDisks().stream().map(SimulatedDisk::copyAfterPowerLoss).toList()));
+        nodes.forEach(
+                node -> images.put(node, node.getDisks().stream().map(copyDisk).toList()));
         return () -> {
             cutPower();
             images.forEach((node, disks) -> {

@@ -7,6 +7,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.api.SupersededException;
 import io.postrider.server.node.LoopEnvironment;
 import io.postrider.server.node.NodeConfig;
 import io.postrider.server.node.NodeRuntime;
@@ -20,15 +21,15 @@ import io.postrider.simulator.environment.SimulatedPages;
 import io.postrider.simulator.environment.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A node's identity and disks, and the process that currently runs its {@link NodeRuntime}. */
 public final class SimulatedNode {
     public static final String HEAP_USAGE_CHANGE = "change of the live heap data";
+
+    public static final String SUPERSEDED_EXIT = "exit of a superseded process";
 
     private static final long RESTART_DELAY_MS = 1000;
 
@@ -40,8 +41,6 @@ public final class SimulatedNode {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<SimulatedEngine> engines = new ArrayList<>();
     private final List<SimulatedDisk> disks = new ArrayList<>();
-    private final Set<Integer> joinedShardIds = new HashSet<>();
-    private final Set<Integer> crashedShardIds = new HashSet<>();
     private @Nullable SimulatedProcess process;
     private @Nullable NodeRuntime runtime;
     private SimulatedPages pages;
@@ -112,22 +111,6 @@ public final class SimulatedNode {
         return replicas;
     }
 
-    /** Returns whether {@code replica} has finished its first recovery, in this process or an earlier one. */
-    public boolean hasJoinedShard(ObservedReplica replica) {
-        return replica.isParticipating() || joinedShardIds.contains(replica.getShardId());
-    }
-
-    /** Returns whether a process of this node has ended while it had a replica of {@code shardId}. */
-    public boolean hasCrashedWithShard(int shardId) {
-        return crashedShardIds.contains(shardId);
-    }
-
-    public void recordJoinedShards() {
-        getReplicas().stream()
-                .filter(ObservedReplica::isParticipating)
-                .forEach(replica -> joinedShardIds.add(replica.getShardId()));
-    }
-
     /** Starts a process on the node's disks, unless one is running. */
     public void start() {
         if (process != null) {
@@ -166,9 +149,9 @@ public final class SimulatedNode {
     private void restartAfterError(SimulatedProcess failed, IOException cause) {
         if (process == failed) {
             cluster.getScheduler().trace(() -> "fatal error: " + cause);
-            cluster.getCoverage().count("exit after a disk error");
-            // The failed write may have held the end of a recovery.
-            endProcess();
+            cluster.getCoverage()
+                    .count(cause instanceof SupersededException ? SUPERSEDED_EXIT : "exit after a disk error");
+            kill();
             cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, machine::start);
         }
     }
@@ -207,11 +190,7 @@ public final class SimulatedNode {
 
     /** Ends the process as SIGKILL does: its connections close, and its unsynced writes stay in the page cache. */
     public void kill() {
-        recordJoinedShards();
-        endProcess();
-    }
 
-    private void endProcess() {
         if (process == null) {
             return;
         }
@@ -222,7 +201,6 @@ public final class SimulatedNode {
         endpoints.forEach(Endpoint::closeConnections);
         endpoints.clear();
         engines.clear();
-        getReplicas().forEach(replica -> crashedShardIds.add(replica.getShardId()));
         replicas.clear();
         disks.replaceAll(SimulatedDisk::copyAfterProcessCrash);
     }

@@ -6,6 +6,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedClient;
@@ -39,9 +40,8 @@ final class ManualRepairs {
 
     private static boolean hasMissedShardStart(ObservedReplica replica) {
         return replica.getReplica().getMembership().version() == Membership.INITIAL_VERSION
-                && !replica.getNode().hasJoinedShard(replica)
-                && (replica.getReplica().getStatus().term() == 0
-                        || replica.getNode().hasCrashedWithShard(replica.getShardId()));
+                && replica.getReplica().getStatus().role() == ReplicaStatus.ReplicaRole.RECOVERING
+                && replica.getReplica().getStatus().term() == 0;
     }
 
     /** With one replica gone for good and another rebooted, a shard rightly waits for the operator. */

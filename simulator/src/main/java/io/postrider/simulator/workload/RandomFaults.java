@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults within the fault model: any number of machines may crash, pause or be cut off, but only one at a time
@@ -51,6 +53,9 @@ public final class RandomFaults implements ClusterObserver {
     private long recoveredPowerLossCount;
     private boolean isDataLossRepaired;
     private boolean stopped;
+
+    /** Discards the copy of a machine's directories that is in use, if any. */
+    private @Nullable Runnable copyDisposal;
 
     public RandomFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -96,16 +101,18 @@ public final class RandomFaults implements ClusterObserver {
         addFault("new machine", 1, _ -> addMachine());
         addFault("drain", 1, this::replaceMachine);
         addFault("drain of a node", 3, this::drainSecondNode);
-        addFault("failed fsync", 1, machine -> {
-            machine.getNodes().forEach(SimulatedNode::recordJoinedShards);
-            scheduler.drawElement(machine.getDisks()).failNextSync();
-        });
+        addFault(
+                "failed fsync",
+                1,
+                machine -> scheduler.drawElement(machine.getDisks()).failNextSync());
         addDataLoss("corrupt file", 3, this::corruptFiles);
         addDataLoss(
                 "old disk",
                 4,
                 machine -> Objects.requireNonNullElse(diskImages.remove(machine), (Runnable) machine::cutPower)
                         .run());
+        addDataLoss("old directory", 3, this::returnToOldDirectory);
+        addDataLoss("running copy", 3, this::runCopy);
         addNodeLoss("empty disk", 2, SimulatedMachine::installEmptyDisk);
         addNodeLoss("destroyed machine", 2, this::destroyMachine);
         cluster.addObserver(this);
@@ -125,6 +132,9 @@ public final class RandomFaults implements ClusterObserver {
     @Override
     public void onEntryCommitted(ObservedReplica replica, long index, long term, Slice entry) {
         SimulatedMachine machine = replica.getNode().getMachine();
+        if (!cluster.getMachines().contains(machine)) {
+            return;
+        }
         if (!diskImages.containsKey(machine) && scheduler.drawChance(0.01)) {
             diskImages.put(machine, machine.captureDiskImage());
         }
@@ -135,6 +145,7 @@ public final class RandomFaults implements ClusterObserver {
 
     public void stop() {
         stopped = true;
+        discardCopy();
         cluster.removeFaults();
         destroyedMachines.forEach(machine -> repairs.drainIfShardIsUnlisted(machine, cluster.addClient(Role.OPERATOR)));
         if (countPowerLosses() > powerLossCountAtNodeLoss) {
@@ -209,7 +220,7 @@ public final class RandomFaults implements ClusterObserver {
     }
 
     private void pollRepair() {
-        isDataLossRepaired = cluster.findReplicationGap() == null;
+        isDataLossRepaired = copyDisposal == null && cluster.findReplicationGap() == null;
         if (isDataLossRepaired) {
             recoveredPowerLossCount = countPowerLosses();
             powerLossCountAtNodeLoss = Long.MAX_VALUE;
@@ -293,6 +304,48 @@ public final class RandomFaults implements ClusterObserver {
         injectFault(
                 () -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes)),
                 () -> machine.getDisks().forEach(SimulatedDisk::removeFaults));
+    }
+
+    private void returnToOldDirectory(SimulatedMachine machine) {
+        Runnable restoreOldDirectories = machine.migrateDirectories();
+        machine.start();
+        copyDisposal = () -> {
+            restoreOldDirectories.run();
+            machine.start();
+        };
+        scheduleUndo(this::discardCopy);
+    }
+
+    /** A partition then gives each of the other machines to either the original or the copy. */
+    private void runCopy(SimulatedMachine original) {
+        SimulatedMachine copy = original.createCopy();
+        copy.start();
+        copyDisposal = () -> {
+            copy.destroy();
+            // Otherwise the copy's last acknowledgements could make the original count as repaired.
+            original.kill();
+            original.start();
+        };
+        scheduleUndo(() -> {
+            Map<Host, Boolean> sides = new LinkedHashMap<>();
+            cluster.getMachines()
+                    .forEach(machine -> sides.put(machine.getHost(), machine == original || scheduler.drawChance(0.5)));
+            sides.put(copy.getHost(), false);
+            sides.forEach((source, side) -> sides.keySet().stream()
+                    .filter(destination -> !side.equals(sides.get(destination)))
+                    .forEach(source::blockFramesTo));
+            scheduleUndo(() -> {
+                discardCopy();
+                cluster.getNetwork().healPartitions();
+            });
+        });
+    }
+
+    private void discardCopy() {
+        if (copyDisposal != null) {
+            copyDisposal.run();
+            copyDisposal = null;
+        }
     }
 
     private void corruptFiles(SimulatedMachine machine) {

@@ -104,7 +104,7 @@ final class ModelledShard implements StateMachine {
         }
         context.environment().disk().syncDirectory();
         compactor.cancelWork();
-        log.setSnapshot(new SnapshotInfo(fileId, fileId, last.position(), position, blockBytes));
+        log.setSnapshot(new SnapshotInfo(fileId, fileId, last.position(), position, blockBytes, 0));
         addVersion(last);
     }
 

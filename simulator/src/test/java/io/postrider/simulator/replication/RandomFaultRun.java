@@ -22,6 +22,10 @@ final class RandomFaultRun {
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Map<ReplicaNode, List<SimulatedDisk>> backups = new HashMap<>();
+
+    /** The directories that nodes have left for a copy, each with its valid watermark. */
+    private final Map<ReplicaNode, SimulatedDisk> oldDirectories = new HashMap<>();
+
     private ReplicaNode unreliableNode;
 
     RandomFaultRun(long seed) {
@@ -92,7 +96,7 @@ final class RandomFaultRun {
     }
 
     private void injectFault(ReplicaNode node) {
-        int kind = random.nextInt(22);
+        int kind = random.nextInt(24);
         scheduler.trace(() -> "fault " + kind + " on node " + node.info.id() + ", unreliable disk on node "
                 + unreliableNode.info.id());
         backups.get(node).add(node.disk.copyAfterPowerLoss());
@@ -117,6 +121,7 @@ final class RandomFaultRun {
             case 12 -> injectDiskCrash(node);
             case 13, 14 -> rollBackDisk();
             case 15 -> unreliableNode.disk.corruptFile();
+            case 22, 23 -> switchDirectory();
             default -> cluster.nodes.forEach(ReplicaNode::start);
         }
     }
@@ -130,6 +135,15 @@ final class RandomFaultRun {
         if (random.nextBoolean()) {
             unreliableNode.host.bootstrapShard(cluster.getInitialMembership(0), false);
         }
+    }
+
+    /** Continues on a new copy of the directory, or on the one that the node used before. */
+    private void switchDirectory() {
+        unreliableNode.kill();
+        SimulatedDisk previous = oldDirectories.put(unreliableNode, unreliableNode.disk.copyAfterProcessCrash());
+        unreliableNode.disk =
+                previous == null || random.nextInt(3) == 0 ? unreliableNode.disk.copyAfterPowerLoss() : previous;
+        unreliableNode.start();
     }
 
     private void injectDiskCrash(ReplicaNode node) {

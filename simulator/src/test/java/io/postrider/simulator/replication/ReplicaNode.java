@@ -8,6 +8,7 @@ import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.Host;
@@ -129,7 +130,7 @@ final class ReplicaNode implements HostListener {
 
     @Override
     public void onFatalError(IOException cause) {
-        if (!cause.getMessage().contains("injected")) {
+        if (!(cause instanceof SupersededException) && !cause.getMessage().contains("injected")) {
             throw new UncheckedIOException(cause);
         }
         kill();

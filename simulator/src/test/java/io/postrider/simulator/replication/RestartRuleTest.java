@@ -7,6 +7,7 @@ import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus.ReplicaRole;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.environment.SimulatedDisk;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -28,11 +29,44 @@ class RestartRuleTest {
     }
 
     @Test
+    void backupOfAMigratedDirectoryIsNotCurrentAtTheOldPath() {
+        second.kill();
+        byte[] oldPathWatermark = second.disk.readWatermark();
+        second.cutPower();
+        cluster.waitForConvergence();
+        second.kill();
+        second.disk.writeWatermark(oldPathWatermark);
+        second.start();
+
+        assertThat(second.getStatus(0).role()).isEqualTo(ReplicaRole.RECOVERING);
+    }
+
+    @Test
     void processRestartNeedsNoAnswerFromLostMachine() {
         third.cutPower();
         cluster.commitEntries(0, 20);
         second.kill();
         second.start();
+        assertThat(cluster.tryCommitEntry(0, 10_000)).isTrue();
+    }
+
+    @Test
+    void processRestartDuringACatchUpNeedsNoAnswerFromLostMachine() {
+        second.cutPower();
+        cluster.commitEntries(0, 200);
+        second.start();
+        // A snapshot is downloaded only after both peers have answered.
+        List<String> fileNames = second.disk.listFiles();
+        assertThat(cluster.scheduler.runUntil(
+                        () -> second.disk.listFiles().stream()
+                                .anyMatch(name -> name.startsWith("snapshot-") && !fileNames.contains(name)),
+                        10_000))
+                .isTrue();
+        first.cutPower();
+        second.kill();
+        second.start();
+
+        assertThat(second.getStatus(0).role()).isEqualTo(ReplicaRole.RECOVERING);
         assertThat(cluster.tryCommitEntry(0, 10_000)).isTrue();
     }
 

@@ -3,16 +3,19 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,12 +120,33 @@ class DiskFaultsTest {
                 .flatMap(machine -> machine.getDisks().stream())
                 .toList();
         scenario.startTraffic(stream, 5000);
-        disks.forEach(disk -> disk.limitFreeBytes(0));
+        disks.forEach(SimulatedDisk::refuseAllWrites);
         scenario.scheduler.runFor(5000);
         assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
         assertThat(scenario.countRefusals(DataResponse.Reason.DISK_FULL)).isPositive();
         assertThat(stream.getUnansweredCount()).isGreaterThan(100);
         assertThat(cluster.getCoverage().getCount("exit after a disk error")).isZero();
+    }
+
+    /** {@code sparedIndex} is the machine that keeps its space, if any. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 1})
+    void newSenderLearnsOfFullDisksThatCannotLogItsChannel(int sparedIndex) {
+        SenderHistory sender = scenario.openSender(null);
+        scenario.startTraffic(stream, 5000);
+        List<SimulatedDisk> disks = cluster.getMachines().stream()
+                .filter(machine -> machine.getHost().getIndex() != sparedIndex)
+                .flatMap(machine -> machine.getDisks().stream())
+                .toList();
+        disks.forEach(SimulatedDisk::refuseAllWrites);
+        scenario.scheduler.runFor(20_000);
+        assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
+
+        SendStream newStream = sender.getStream(MAILBOX);
+        scenario.scheduler.runFor(3000);
+        assertThat(newStream.getStallReason())
+                .extracting(Failure::code, Failure::pending)
+                .containsExactly(ErrorCode.DISK_FULL, false);
     }
 
     @Test

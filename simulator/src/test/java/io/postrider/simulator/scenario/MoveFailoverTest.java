@@ -1,25 +1,28 @@
 package io.postrider.simulator.scenario;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.simulator.harness.SimulatedMachine;
-import io.postrider.protocol.model.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
-import io.postrider.protocol.model.Target;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
-import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 /** A move whose destination shard fails over to outside the target causes one arrival, whatever the call returns. */
 class MoveFailoverTest {
     private static final String MAILBOX = "rig";
 
     private final ClusterSpec defaults = Scenario.createSpec(6);
-    private final Scenario scenario = new Scenario(1, new ClusterSpec(6, 1, 1, 3, defaults.limits(), defaults.settings(), defaults.pageBytes()));
+    private final Scenario scenario =
+            new Scenario(1, new ClusterSpec(6, 1, 1, 3, defaults.limits(), defaults.settings(), defaults.pageBytes()));
     private final MailboxHistory mailbox = scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
 
     @AfterEach
@@ -31,7 +34,8 @@ class MoveFailoverTest {
 
     @Test
     void callFailsInsteadOfMovingToAnotherMachineOfTheSite() {
-        var _ = scenario.runAtStep("Depart", () -> scenario.getLeaderMachine(findReservingShard()).kill());
+        var _ = scenario.runAtStep(
+                "Depart", () -> scenario.getLeaderMachine(findReservingShard()).kill());
         Target site = Target.ofSite(scenario.getMachine(1).getSite());
 
         assertThatThrownBy(() -> scenario.cluster.await(scenario.operator.moveMailbox(Selector.of(MAILBOX), site)))
@@ -48,13 +52,19 @@ class MoveFailoverTest {
         var _ = scenario.runAtStep("Depart", destination::kill);
         var _ = scenario.runAtStep("ApplyLastChunk", destination::start);
 
-        OperationResult.Located result = scenario.cluster.await(scenario.startMove(MAILBOX, destination)).get(MAILBOX);
+        OperationResult.Located result =
+                scenario.cluster.await(scenario.startMove(MAILBOX, destination)).get(MAILBOX);
         assertThat(result.node().machine()).isEqualTo(destination.getName());
     }
 
     private int findReservingShard() {
         return scenario.cluster.groupReplicasByShard().keySet().stream()
-                .filter(shardId -> ShardIds.isDataShard(shardId) && !scenario.history.getShadow(shardId).getState().reservations.isEmpty())
+                .filter(shardId -> ShardIds.isDataShard(shardId)
+                        && !scenario.history
+                                .getShadow(shardId)
+                                .getState()
+                                .reservations
+                                .isEmpty())
                 .findFirst()
                 .orElseThrow();
     }
