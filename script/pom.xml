@@ -47,6 +47,23 @@
       <artifactId>js-language</artifactId>
       <version>${graal.version}</version>
     </dependency>
+    <!-- Only its JavaScript parser is used, which needs only Guava; see journal/handler-modules.md. -->
+    <dependency>
+      <groupId>com.google.javascript</groupId>
+      <artifactId>closure-compiler-unshaded</artifactId>
+      <version>v20261109</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+      <version>33.8.0-jre</version>
+    </dependency>
   </dependencies>
 
   <build>
