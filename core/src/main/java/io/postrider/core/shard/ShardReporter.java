@@ -79,7 +79,7 @@ final class ShardReporter {
         Failure shortage = growth.budget.checkSpace();
         if (shortage != null) {
             problems.add(new Problem(
-                    Problem.Kind.BACKLOG_NEAR_LIMIT,
+                    Problem.Kind.HEAP_SHORTAGE,
                     "",
                     "",
                     leadership.context.node().getName() + " on "
@@ -177,16 +177,20 @@ final class ShardReporter {
     }
 
     private Problem describePause(Mailbox mailbox) {
-        String refusal = mailbox.getRoutes().stream()
+        String refusingMailbox = mailbox.getRoutes().stream()
                 .filter(route -> route.sender instanceof RouteSender sender && sender.isRefused())
                 .max(Comparator.comparingInt(route -> route.entries.size()))
-                .map(route -> Problem.formatRefusal(route.destination))
+                .map(route -> route.destination)
                 .orElse("");
+        String refusal = refusingMailbox.isEmpty()
+                ? ""
+                : "; its sends wait for space in the backlog of '" + refusingMailbox + "'";
         return new Problem(
                 Problem.Kind.BACKLOG_NEAR_LIMIT,
                 mailbox.name,
                 "",
-                "handlers are paused: " + growth.describePause(mailbox) + refusal);
+                "handlers are paused: " + growth.describePause(mailbox) + refusal,
+                refusingMailbox);
     }
 
     /** Attributes the messages since the last sample to this mailbox. Random intervals avoid aliasing. */

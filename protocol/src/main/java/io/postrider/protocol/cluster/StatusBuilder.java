@@ -95,21 +95,15 @@ final class StatusBuilder {
                         .toList());
         List<ShardReport.Problem> problems =
                 reports.stream().flatMap(report -> report.problems().stream()).toList();
-        addReasons(
-                reasons,
-                problems.stream()
-                        .filter(problem -> problem.mailbox().isEmpty())
-                        .map(ShardReport.Problem::detail)
-                        .distinct()
-                        .toList());
+
         addReasons(reasons, WaitCycles.describeCycles(problems));
         for (ShardReport.Problem.Kind kind : ShardReport.Problem.Kind.values()) {
             addReasons(
                     reasons,
                     problems.stream()
-                            .filter(problem ->
-                                    problem.kind() == kind && !problem.mailbox().isEmpty())
+                            .filter(problem -> problem.kind() == kind)
                             .map(StatusBuilder::describeProblem)
+                            .distinct()
                             .toList());
         }
         return new ClusterStatus(reasons, isSettled(), listNodes(), degradedShards, reports);
@@ -246,10 +240,13 @@ final class StatusBuilder {
             case DEAD_LETTERS -> "has dead letters";
             case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
             case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
+            case HEAP_SHORTAGE -> null;
             case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";
         };
-        return "mailbox '" + problem.mailbox() + "' " + summary + ": " + problem.detail();
+        return summary == null
+                ? problem.detail()
+                : "mailbox '" + problem.mailbox() + "' " + summary + ": " + problem.detail();
     }
 
     private static void addReasons(List<String> reasons, List<String> instances) {

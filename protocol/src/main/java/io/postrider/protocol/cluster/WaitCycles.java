@@ -13,9 +13,8 @@ final class WaitCycles {
     static List<String> describeCycles(List<Problem> problems) {
         TreeMap<String, String> destinations = new TreeMap<>();
         for (Problem problem : problems) {
-            String destination = problem.findRefusingMailbox();
-            if (destination != null) {
-                destinations.put(problem.mailbox(), destination);
+            if (!problem.refusingMailbox().isEmpty()) {
+                destinations.put(problem.mailbox(), problem.refusingMailbox());
             }
         }
         List<String> reasons = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.postrider.protocol.model;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a data shard as its leader sees it. Totals count from the start of this replica's process.
@@ -31,28 +30,25 @@ public record ShardReport(
             long handlerFailures,
             long completedMoves) {}
 
-    /** A problem of the whole node has an empty {@code mailbox}. */
-    public record Problem(Kind kind, String mailbox, String group, String detail) {
-        private static final String REFUSAL_PREFIX = "; its sends wait for space in the backlog of '";
-
-        /** Returns the end of the detail of a mailbox whose sends {@code destination} refuses. */
-        public static String formatRefusal(String destination) {
-            return REFUSAL_PREFIX + destination + "'";
+    /**
+     * A reason why the cluster is unhealthy.
+     *
+     * @param mailbox empty for a {@code HEAP_SHORTAGE}
+     * @param refusingMailbox the destination whose full backlog has paused the mailbox's handlers, or empty
+     */
+    public record Problem(Kind kind, String mailbox, String group, String detail, String refusingMailbox) {
+        public Problem(Kind kind, String mailbox, String group, String detail) {
+            this(kind, mailbox, group, detail, "");
         }
-
-        /** Returns the destination that {@link #formatRefusal} put in the detail. */
-        public @Nullable String findRefusingMailbox() {
-            int index = kind == Kind.BACKLOG_NEAR_LIMIT ? detail.indexOf(REFUSAL_PREFIX) : -1;
-            return index < 0 ? null : detail.substring(index + REFUSAL_PREFIX.length(), detail.length() - 1);
-        }
-        /** Why a mailbox needs attention. */
+        /** Why a mailbox or its node needs attention. */
         public enum Kind {
             SUSPENDED_GROUP,
             DEAD_LETTERS,
             STALLED_MOVE,
             BACKLOG_NEAR_LIMIT,
             LAGGING_GROUP,
-            STUCK_HANDLER
+            STUCK_HANDLER,
+            HEAP_SHORTAGE
         }
     }
 

@@ -9,6 +9,7 @@ public final class Host {
     long wallClockOffsetMs;
     boolean powered = true;
     int minBatchIntervalMs;
+    long addedDiskLatencyMs;
 
     private final String name;
 
@@ -32,6 +33,11 @@ public final class Host {
     /** Lengthens the batch interval of this host's loops, as a saturated core does. */
     public void setMinBatchIntervalMs(int intervalMs) {
         minBatchIntervalMs = intervalMs;
+    }
+
+    /** Slows every later disk task by the same time. */
+    public void setAddedDiskLatencyMs(long latencyMs) {
+        addedDiskLatencyMs = latencyMs;
     }
 
     /** A host without power does not even refuse connections. */

@@ -20,6 +20,7 @@ public final class SimulatedExecutor implements Executor {
     public void execute(Runnable task) {
         Scheduler scheduler = process.scheduler;
         busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos())
+                + process.host.addedDiskLatencyMs * Scheduler.NANOS_PER_MS
                 + scheduler.drawLogUniform(MIN_DELAY_NANOS, maxDelayNanos.getAsLong());
         scheduler.scheduleAt(busyUntilNanos, process, task);
     }
