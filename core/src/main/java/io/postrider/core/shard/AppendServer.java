@@ -10,6 +10,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DataResponse.RunRefusal;
@@ -48,7 +49,7 @@ final class AppendServer {
     private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
     private long queuedBytes;
 
-    private record Batch(Slice runs, Consumer<Response> responder, long arrivalMs) {}
+    private record Batch(Slice runs, Consumer<Response> responder, long arrivalMs, long arrivalNs) {}
 
     AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
@@ -69,11 +70,15 @@ final class AppendServer {
     }
 
     private void enqueueBatch(Slice runs, Role role, Consumer<Response> responder) {
+        Batch batch = new Batch(
+                runs,
+                responder,
+                leadership.clock.getNowMs(),
+                leadership.context.loop().getNanoTime());
         if (queuedBytes > MAX_QUEUED_BYTES) {
-            proposeExcept(new Batch(runs, responder, leadership.clock.getNowMs()), _ -> Reason.THROTTLED);
+            proposeExcept(batch, _ -> Reason.THROTTLED);
         } else {
-            (role == Role.NODE ? outboxBatches : clientBatches)
-                    .add(new Batch(runs, responder, leadership.clock.getNowMs()));
+            (role == Role.NODE ? outboxBatches : clientBatches).add(batch);
             queuedBytes += runs.length();
             admitBatches();
         }
@@ -108,6 +113,8 @@ final class AppendServer {
                 break;
             }
             queuedBytes -= batch.runs().length();
+            leadership.counters.stages.startWait(
+                    isFromOutbox ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING, batch.arrivalNs());
             long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
             if (leadership.log.isDiskFull()) {
                 proposeExcept(batch, _ -> Reason.DISK_FULL);

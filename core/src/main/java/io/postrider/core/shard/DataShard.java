@@ -12,6 +12,7 @@ import io.postrider.core.state.ShardState;
 import io.postrider.core.state.SnapshotReader;
 import io.postrider.core.state.SnapshotWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
@@ -53,9 +54,12 @@ public final class DataShard implements ShardService {
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
         EntryBuffer.Proposal proposal = attachment instanceof EntryBuffer.Proposal attached
                 ? attached
-                : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of());
+                : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of(), 0);
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
         lastAppliedNs = context.loop().getNanoTime();
+        if (attachment != null) {
+            counters.stages.addSample(Stage.REPLICATION, lastAppliedNs - proposal.proposedAtNs());
+        }
         if (leader != null) {
             leader.onEntryApplied();
         }
@@ -89,6 +93,11 @@ public final class DataShard implements ShardService {
 
     @Override
     public void onRequest(Request request, Role role, Consumer<Response> responder) {
+        if (request instanceof DataRequest.Append append) {
+            counters.stages.addSample(
+                    role == Role.NODE ? Stage.OUTBOX_BATCHING : Stage.SENDER_BATCHING,
+                    TimeUnit.MICROSECONDS.toNanos(append.waitMicros()));
+        }
         if (request instanceof DataRequest dataRequest) {
             Objects.requireNonNull(leader).onRequest(dataRequest, role, responder);
         } else {

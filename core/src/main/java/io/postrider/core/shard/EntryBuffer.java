@@ -3,6 +3,7 @@ package io.postrider.core.shard;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class EntryBuffer {
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int COMMAND_BYTES = 48;
+    private static final Stage[] BATCHING_STAGES = {
+        Stage.ENTRY_BATCHING, Stage.COMMIT_BATCHING, Stage.OUTPUT_ENTRY_BATCHING
+    };
 
     // From 8 MiB/s, an entry for every request would cost a tenth more CPU time. See journal/entry-pacing.md.
     private static final int BUSY_WINDOW_MS = 125;
@@ -45,10 +49,12 @@ final class EntryBuffer {
     private long streamEndMs = Long.MIN_VALUE;
 
     /** A log entry with the receivers of its commands' responses. */
-    record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks) {
-        Proposal withTime(long timeMs, long clockMs) {
+    record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks, long proposedAtNs) {
+        Proposal withTime(long timeMs, long clockMs, long nowNs) {
             return new Proposal(
-                    new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint(), clockMs), callbacks);
+                    new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint(), clockMs),
+                    callbacks,
+                    nowNs);
         }
     }
 
@@ -102,8 +108,8 @@ final class EntryBuffer {
     }
 
     private void addProposal(boolean isCheckpoint) {
-        proposals.add(
-                new Proposal(new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint, 0), new ArrayList<>()));
+        proposals.add(new Proposal(
+                new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint, 0), new ArrayList<>(), 0));
         proposalBytes.push(COMMAND_BYTES);
     }
 
@@ -145,10 +151,15 @@ final class EntryBuffer {
         if (!proposals.isEmpty() && leadership.getMonotonicMs() < streamEndMs) {
             pacedFlush.request();
         }
+        long nowNs = loop.getNanoTime();
+        for (Stage stage : BATCHING_STAGES) {
+            leadership.counters.stages.finishWait(stage, nowNs);
+        }
         for (int index = 0; index < proposals.size(); index++) {
             ByteWriter writer = new ByteWriter(proposalBytes.getInt(index));
             // The next leader continues from the entry's clock, which therefore must not precede any of its commands.
-            proposals.set(index, proposals.get(index).withTime(loop.getWallClockMs(), leadership.clock.getNowMs()));
+            proposals.set(
+                    index, proposals.get(index).withTime(loop.getWallClockMs(), leadership.clock.getNowMs(), nowNs));
             LogEntry.CODEC.write(writer, proposals.get(index).entry());
             leadership.log.propose(writer.toSlice(), proposals.get(index));
         }

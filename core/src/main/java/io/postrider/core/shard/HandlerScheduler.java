@@ -13,6 +13,7 @@ import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.StageLatency.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -248,6 +249,8 @@ final class HandlerScheduler {
 
         leadership.counters.commits++;
         if (!effects.isEmpty()) {
+            leadership.counters.stages.startWait(
+                    Stage.COMMIT_BATCHING, leadership.context.loop().getNanoTime());
             outboxes.onCommitProposed(group.mailbox, effects.getFirst());
         }
     }

@@ -2,6 +2,9 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Diagnostics;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Operation;
@@ -10,6 +13,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One {@code Execute} request. It is answered when all items are finished, or after a short time with some pending. */
@@ -60,6 +64,14 @@ final class HeldRequest {
             finished = true;
             finishedCount++;
             responseBytes += measureResult(finalResult);
+            if (finalResult instanceof OperationResult.Messages page
+                    && page.records().length() > 0) {
+                long acceptedAtMs = LittleEndian.getLong(
+                        page.records().array(), page.records().offset() + Long.BYTES + EventRecord.ACCEPTED_AT_MS);
+                leadership.counters.stages.addSample(
+                        Stage.SUBSCRIPTION,
+                        TimeUnit.MILLISECONDS.toNanos(leadership.context.loop().getWallClockMs() - acceptedAtMs));
+            }
             if (holding) {
                 limitHold(getHoldAfterResultMs());
             }

@@ -6,6 +6,7 @@ import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.protocol.model.StageLatency.Stage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +56,8 @@ final class Lane {
     private int slotCount;
     private long loadedBytes;
     private int taskLimit = MAX_TASKS_PER_PRIORITY;
+    private long batchStartNs;
+    private boolean hasNewGroups;
     private boolean running;
     private boolean fastBatch;
     // The time that the last two batches spent on their way to the worker and back.
@@ -79,6 +82,11 @@ final class Lane {
         if (group.queuedLaneIndex != index && group.runningLaneIndex == Group.NONE) {
             group.queuedLaneIndex = index;
             getQueue(priority).add(group);
+            if (!hasNewGroups) {
+                hasNewGroups = true;
+                leadership.counters.stages.startWait(
+                        Stage.HANDLER_WAIT, leadership.context.loop().getNanoTime());
+            }
         }
     }
 
@@ -110,6 +118,11 @@ final class Lane {
     void submitBatch() {
         if (running) {
             return;
+        }
+        batchStartNs = leadership.context.loop().getNanoTime();
+        if (hasNewGroups) {
+            hasNewGroups = false;
+            leadership.counters.stages.finishWait(Stage.HANDLER_WAIT, batchStartNs);
         }
         planner.startBatch();
         takeGroups(getQueue(Priority.DEFERRED));
@@ -193,6 +206,8 @@ final class Lane {
         if (leadership.hasEnded()) {
             return;
         }
+        leadership.counters.stages.addSample(
+                Stage.HANDLER_RUN, leadership.context.loop().getNanoTime() - batchStartNs);
         int startedCount = batch.getTaskCount();
         for (TaskResult result : batch.results) {
             startedCount -= result instanceof TaskResult.Deferred ? 1 : 0;

@@ -4,6 +4,7 @@ import io.postrider.protocol.model.ShardReport;
 
 /** The work that a replica has done as the leader since its process started. */
 final class ShardCounters {
+    final StageRecorder stages = new StageRecorder();
     long acceptedMessages;
     long acceptedBytes;
     long handlerRuns;

@@ -15,9 +15,10 @@ public sealed interface DataRequest extends Request {
      * leader delays the answer, so a sender must bound its unanswered bytes per shard.
      *
      * @param runs consecutive runs in the {@link MessageRun} layout
+     * @param waitMicros how long the sender has held the oldest of the messages
      */
     @Tag(1)
-    record Append(Slice runs) implements DataRequest {}
+    record Append(Slice runs, long waitMicros) implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

@@ -52,6 +52,7 @@ final class ShardSender {
     private int lastMessageCount;
     private int lastRunCount;
     private long lastBatchAtNs;
+    private long firstReadyAtNs;
     private long smoothedRoundTripNs;
     private boolean urgent;
     private boolean flushScheduled;
@@ -66,6 +67,7 @@ final class ShardSender {
     void enqueueChannel(SendChannel channel) {
         readyChannels.add(channel);
         if (readyChannels.size() == 1) {
+            firstReadyAtNs = context.loop.getNanoTime();
             scheduleFlush();
         }
     }
@@ -164,6 +166,7 @@ final class ShardSender {
     }
 
     private void sendBatch() {
+        long waitMicros = TimeUnit.NANOSECONDS.toMicros(context.loop.getNanoTime() - firstReadyAtNs);
         ByteWriter writer = context.resetBatchWriter();
         AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
         int messageCount = 0;
@@ -195,15 +198,16 @@ final class ShardSender {
         lastRunCount = batch.getRunCount();
         bytesByBatch.put(batch, writer.getSize());
         bytesInFlight += writer.getSize();
-        batch.setCall(context.shards.callShard(shardId, new DataRequest.Append(writer.toSlice()), response -> {
-            // The cap keeps one failover from slowing the batches after it for long.
-            long roundTripNs =
-                    Math.min(context.loop.getNanoTime() - sentAtNs, BATCHES_PER_ROUND_TRIP * MAX_INTERVAL_NS);
-            smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / 8;
-            fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);
-            releaseBatch(batch);
-            batch.deliverResponse(context, response);
-        }));
+        batch.setCall(context.shards.callShard(
+                shardId, new DataRequest.Append(writer.toSlice(), waitMicros), response -> {
+                    // The cap keeps one failover from slowing the batches after it for long.
+                    long roundTripNs =
+                            Math.min(context.loop.getNanoTime() - sentAtNs, BATCHES_PER_ROUND_TRIP * MAX_INTERVAL_NS);
+                    smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / 8;
+                    fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);
+                    releaseBatch(batch);
+                    batch.deliverResponse(context, response);
+                }));
     }
 
     private void prefetchChannels() {
