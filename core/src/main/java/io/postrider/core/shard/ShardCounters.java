@@ -14,6 +14,12 @@ final class ShardCounters {
 
     ShardReport.Totals toTotals() {
         return new ShardReport.Totals(
-                acceptedMessages, acceptedBytes, handlerRuns, commits, handlerFailures, completedMoves);
+                acceptedMessages,
+                acceptedBytes,
+                handlerRuns,
+                commits,
+                handlerFailures,
+                completedMoves,
+                stages.listHistograms());
     }
 }

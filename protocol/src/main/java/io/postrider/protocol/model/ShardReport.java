@@ -28,7 +28,8 @@ public record ShardReport(
             long handlerRuns,
             long commits,
             long handlerFailures,
-            long completedMoves) {}
+            long completedMoves,
+            List<StageLatency> stages) {}
 
     /**
      * A reason why the cluster is unhealthy.

@@ -3,10 +3,13 @@ package io.postrider.server.process;
 import com.sun.management.OperatingSystemMXBean;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.model.StageLatency;
 import io.postrider.transport.Transport;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** One scrape of a node. The only label is the shard, so the number of series does not grow with mailboxes. */
 final class NodeMetrics {
@@ -31,6 +35,7 @@ final class NodeMetrics {
     NodeMetrics(NodeReport report, Transport.Statistics network, NodePageAllocator pages) {
         this.report = report;
         addShardMetrics();
+        addStageHistograms();
         addGauge("replicas", "Shard replicas on this node.", report.replicas().size());
         addGauge("leaders", "Shards that this node leads.", countReplicas(NodeReport.ReplicaReport::isLeader));
         addGauge(
@@ -94,6 +99,32 @@ final class NodeMetrics {
         addShardCounter("handler_failures", "Handler runs that were rolled back.", ShardReport.Totals::handlerFailures);
         addShardCounter("commits", "Commit records.", ShardReport.Totals::commits);
         addShardCounter("completed_moves", "Completed moves.", ShardReport.Totals::completedMoves);
+    }
+
+    private void addStageHistograms() {
+        HistogramSnapshot.Builder histogram = HistogramSnapshot.builder()
+                .name("postrider_stage_seconds")
+                .help("Time of the oldest item of each batch in a stage between sender and subscriber.");
+        double[] bounds = IntStream.range(0, StageLatency.BUCKET_COUNT)
+                .mapToDouble(index -> StageLatency.getUpperBoundMs(index) / 1e3)
+                .toArray();
+        for (ShardReport shard : report.shards()) {
+            for (StageLatency stage : shard.totals().stages()) {
+                long[] counts = IntStream.range(0, bounds.length)
+                        .mapToLong(stage::getBucketCount)
+                        .toArray();
+                histogram.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .labels(Labels.of(
+                                "shard",
+                                Integer.toString(shard.shardId()),
+                                "stage",
+                                stage.stage().getLabel()))
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
+                        .sum(stage.totalMicros() / 1e6)
+                        .build());
+            }
+        }
+        metrics.add(histogram.build());
     }
 
     private long sumShards(ToLongFunction<ShardReport> value) {
