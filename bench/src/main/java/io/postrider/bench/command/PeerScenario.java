@@ -30,8 +30,7 @@ import picocli.CommandLine.Option;
 final class PeerScenario extends Scenario {
     private static final int SERVER_CPU_COUNT = 12;
     private static final int GENERATOR_CPU_COUNT = 8;
-    /** A saturated client and its sender thread use about 1.4 CPUs. */
-    private static final int FULL_THREAD_COUNT = 6;
+    
 
     enum Language {
         JAVASCRIPT,
@@ -70,7 +69,7 @@ final class PeerScenario extends Scenario {
                 initialRate, (int) Math.round(PeerTraffic.INITIAL_SEARCH_RATE * scale * scale));
         Layout layout =
                 Layout.of(cluster.getPrefix(), keyCount, PeerTraffic.PARTITION_COUNT, 1, cluster.listLocations());
-        LoadContext context = createLoadContext(cluster, (int) Math.ceil(FULL_THREAD_COUNT * scale));
+        LoadContext context = createLoadContext(cluster, (int) Math.ceil(PeerTraffic.GENERATOR_THREAD_COUNT * scale));
 
         long startMicros = RunClock.getMicros();
         layout.createMailboxes(cluster.getClient(), List.of(defineGroup(layout)));

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,18 +56,17 @@ public final class PeerBenchmark {
         return trial.result();
     }
 
-    /** Reports and returns the window with the worst p99 of the three at the highest sustained rate. */
-    private LoadResult searchRate(int initialRate, int seconds) {
-        int rate = RateSearch.findMaxRate(
+    /** Reports and returns the window with the worst p99 of the three at the highest sustained rate, or else the last one. */
+ private LoadResult searchRate(int initialRate, int seconds) {
+        Optional<Integer> rate = RateSearch.findMaxRate(
                         initialRate,
                         seconds,
                         (trialRate, trialSeconds) ->
                                 runTrial(trialRate, trialSeconds).result().isSustained())
-                .orElseThrow(() -> new IllegalStateException(
-                        "no rate down to " + trials.getLast().result().phase().rate() + " messages/s was sustained"));
-        Progress.printLine("highest sustained rate: %d messages/s", rate);
+                ;
+ Progress.printLine("highest sustained rate: %s", rate.map(found -> found + " messages/s").orElse("none"));
         Trial worst = Collections.max(
-                trials.subList(trials.size() - RateSearch.REPEAT_COUNT, trials.size()),
+                trials.subList(trials.size() - (rate.isPresent() ? RateSearch.REPEAT_COUNT : 1), trials.size()),
                 Comparator.comparingDouble(
                         trial -> trial.result().window().output().getPercentileMs(99)));
         worst.addFigures(report);

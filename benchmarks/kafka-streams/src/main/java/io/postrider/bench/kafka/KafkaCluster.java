@@ -69,7 +69,7 @@ final class KafkaCluster implements AutoCloseable {
     }
 
     /** Returns when each Streams instance has its partitions. */
-    void startProcesses(boolean fsync) throws IOException {
+    void startProcesses(boolean fsync, int commitIntervalMs) throws IOException {
         String clusterId = Uuid.randomUuid().toString();
         for (int node = 0; node < NODE_COUNT; node++) {
             String settings = Files.writeString(
@@ -98,8 +98,7 @@ final class KafkaCluster implements AutoCloseable {
                         "streams-" + node,
                         STREAMS_JVM_OPTIONS,
                         StreamsInstance.class.getName(),
-                        getBootstrapServers(),
-                        stateDirectory));
+                        getBootstrapServers(), stateDirectory, String.valueOf(commitIntervalMs)));
             }
             waitUntil(
                     "the Streams instances have equal assignments",

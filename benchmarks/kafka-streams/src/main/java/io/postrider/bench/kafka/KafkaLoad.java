@@ -31,7 +31,7 @@ final class KafkaLoad implements AutoCloseable {
     private final LoadGenerator generator;
     private final BackgroundTask consumerTask;
 
-    KafkaLoad(String bootstrapServers, int keyCount, long seed, Gate gate) {
+    KafkaLoad(String bootstrapServers, int keyCount, int threadCount, long seed, Gate gate) {
         List<List<KeyChannel>> channelsByThread = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(seed);
         Callback errorCallback = (metadata, error) -> {
@@ -39,12 +39,12 @@ final class KafkaLoad implements AutoCloseable {
                 gate.addViolation("a send to input partition " + metadata.partition() + " failed: " + error);
             }
         };
-        for (int senderId = 0; senderId < PeerTraffic.SENDER_COUNT; senderId++) {
+        for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
             KafkaProducer<byte[], byte[]> producer = createProducer(bootstrapServers);
             SplittableRandom senderRandom = random.split();
             producers.add(producer);
             channelsByThread.add(
-                    IntStream.iterate(senderId, key -> key < keyCount, key -> key + PeerTraffic.SENDER_COUNT)
+                    IntStream.iterate(threadIndex, key -> key < keyCount, key -> key + threadCount)
                             .mapToObj(key -> new KeyChannel(key, producer, errorCallback, senderRandom))
                             .toList());
         }

@@ -18,7 +18,7 @@ import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 
-/** The process of one exactly-once Streams instance. Its arguments are the brokers and its state directory. */
+/** The process of one exactly-once Streams instance. Its arguments are the brokers, its state directory and the commit interval. */
 public final class StreamsInstance {
     static final String APPLICATION_ID = "peer";
 
@@ -42,17 +42,17 @@ public final class StreamsInstance {
                         (_, key, _, _) -> Optional.of(Set.of(Payloads.getPartition(key))),
                         "handler");
         KafkaStreams streams =
-                new KafkaStreams(topology, new StreamsConfig(createSettings(arguments[0], arguments[1])));
+                new KafkaStreams(topology, new StreamsConfig(createSettings(arguments[0], arguments[1], arguments[2])));
         streams.setUncaughtExceptionHandler(_ -> StreamThreadExceptionResponse.REPLACE_THREAD);
         streams.start();
     }
 
-    private static Map<String, ?> createSettings(String bootstrapServers, String stateDirectory) {
+    private static Map<String, ?> createSettings(String bootstrapServers, String stateDirectory, String commitIntervalMs) {
         return Map.ofEntries(
                 Map.entry("application.id", APPLICATION_ID),
                 Map.entry("bootstrap.servers", bootstrapServers),
                 Map.entry("buffered.records.per.partition", 20_000),
-                Map.entry("commit.interval.ms", 100),
+                Map.entry("commit.interval.ms", commitIntervalMs),
                 Map.entry("consumer.max.partition.fetch.bytes", 4 << 20),
                 Map.entry("consumer.max.poll.records", 5000),
                 Map.entry("default.key.serde", Serdes.ByteArraySerde.class),
