@@ -3,7 +3,6 @@ package io.postrider.bench.campaign;
 import io.postrider.bench.device.DeviceModel;
 import io.postrider.bench.load.Activity;
 import io.postrider.bench.load.LoadGenerator;
-import io.postrider.bench.load.OutputRequest;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.bench.mailbox.DeviceSpec;
@@ -19,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The simulated devices of a campaign, and the silence alarms that this process's subscribers have received. */
 final class CampaignWorkload implements Workload<DeviceChannel> {
-    private static final List<OutputRequest> OUTPUT_REQUESTS = List.of(OutputRequest.values());
+    
 
     private final CampaignPlan plan;
     private final RelocationPlan relocations;
@@ -74,10 +73,7 @@ final class CampaignWorkload implements Workload<DeviceChannel> {
             silenceAlarmCounts.merge(output.readInt(), 1, Integer::sum);
             return;
         }
-        int device = output.readInt();
-        long sequence = output.readLong();
-        long intendedMicros = output.readLong();
-        generator.recordOutput(device, sequence, intendedMicros, OUTPUT_REQUESTS.get(output.readInt()));
+        Workload.recordOutput(output, generator);
     }
 
     private void addDevices(List<DeviceSpec> devices, int count, RelocationPlan.Relocation start, long endOffset) {

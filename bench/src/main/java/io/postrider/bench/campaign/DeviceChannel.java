@@ -2,6 +2,7 @@ package io.postrider.bench.campaign;
 
 import io.postrider.bench.device.DeviceModel;
 import io.postrider.bench.load.OutputRequest;
+import io.postrider.bench.mailbox.Digests;
 import io.postrider.bench.mailbox.MailboxChannel;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.ObjectShape;

@@ -1,6 +1,7 @@
 package io.postrider.bench.campaign;
 
 import io.postrider.bench.load.BackgroundTask;
+import io.postrider.bench.load.LoadChannel;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.RunningPhase;
 import io.postrider.bench.mailbox.Groups;
@@ -15,26 +16,26 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 
 /** Attaches {@code trace.js} to mailboxes under load, detaches it again, and checks which messages it saw. */
-final class LiveAttacher {
+public final class LiveAttacher {
     private static final String GROUP = "trace";
     private static final long HALF_PERIOD_MICROS = 2 * RunClock.SECOND;
     /** One mailbox in this many gets the group in each period, and so does one that is picked by traffic. */
     private static final int MAILBOX_INTERVAL = 400;
 
-    private final MailboxLoad<DeviceChannel> load;
+    private final MailboxLoad<?> load;
     private final CampaignPlan.Attachment attachment;
     private final SplittableRandom random;
     private long revision;
     private long attachCount;
 
-    LiveAttacher(MailboxLoad<DeviceChannel> load, CampaignPlan.Attachment attachment, SplittableRandom random) {
+    public LiveAttacher(MailboxLoad<?> load, CampaignPlan.Attachment attachment, SplittableRandom random) {
         this.load = load;
         this.attachment = attachment;
         this.random = random;
     }
 
     /** Runs until {@code task} is stopped, and leaves the group attached nowhere. */
-    void runAttachments(RunningPhase phase, BackgroundTask task) {
+    public void runAttachments(RunningPhase phase, BackgroundTask task) {
         if (attachment == CampaignPlan.Attachment.NONE) {
             return;
         }
@@ -51,7 +52,7 @@ final class LiveAttacher {
     }
 
     /** Returns the number of attachments since the previous call. */
-    long takeAttachCount() {
+    public long takeAttachCount() {
         long count = attachCount;
         attachCount = 0;
         return count;
@@ -63,19 +64,18 @@ final class LiveAttacher {
                 mailboxIndexes.stream().map(load.getLayout()::getMailbox).toList());
         revision += attachment == CampaignPlan.Attachment.NEW_CODE_EACH_TIME ? 1 : 0;
 
-        List<DeviceChannel> channels = mailboxIndexes.stream()
-                .flatMap(index -> load.listChannels(index).stream())
+        List<LoadChannel> channels = mailboxIndexes.stream().<LoadChannel>flatMap(index -> load.listChannels(index).stream())
                 .toList();
         // A message whose output has arrived is certainly accepted.
         long[] acceptedBeforeAttach = channels.stream()
-                .mapToLong(DeviceChannel::getLastOutputSequence)
+                .mapToLong(LoadChannel::getLastOutputSequence)
                 .toArray();
         client.attachGroup(selector, Groups.defineRevision(GROUP, revision)).join();
         long[] sentAfterAttach =
-                channels.stream().mapToLong(DeviceChannel::getSequence).toArray();
+                channels.stream().mapToLong(LoadChannel::getSequence).toArray();
         task.sleepFor(HALF_PERIOD_MICROS);
         long[] acceptedBeforeDetach = channels.stream()
-                .mapToLong(DeviceChannel::getLastOutputSequence)
+                .mapToLong(LoadChannel::getLastOutputSequence)
                 .toArray();
         Map<Integer, TraceRange> ranges = new HashMap<>();
         client.detachGroup(selector, GROUP, false)

@@ -12,11 +12,7 @@ public record PhaseRecord(LoadResult load, MoveResult moves, long attachCount) {
 
     public void addFigures(Report report) {
         load.addFigures(report);
-        int outputInterval = load.phase().outputInterval();
-        load.window().addMovingFigures(report, outputInterval);
-        Report warmUp = report.addSection("warmUp");
-        load.warmUp().addFigures(warmUp);
-        load.warmUp().addMovingFigures(warmUp, outputInterval);
+        load.addMovingAndWarmUpFigures(report);
         report.addFigure(
                         "movesPerMinute",
                         moves.durations().getCount() * 60 / load.phase().measuredSeconds())

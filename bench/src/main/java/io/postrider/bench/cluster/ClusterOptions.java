@@ -3,6 +3,7 @@ package io.postrider.bench.cluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -55,7 +56,8 @@ public final class ClusterOptions {
     /** Whether the cluster that {@code --cluster} names may still be starting. */
     public boolean mayBeForming;
 
-    private final int processorCount = Runtime.getRuntime().availableProcessors();
+    private final String initialCpus = Processes.readOwnCpus();
+ private final int processorCount = Runtime.getRuntime().availableProcessors();
 
     public void addServerJvmOptions(List<String> options) {
         serverJvmOptions.addAll(options);
@@ -65,17 +67,22 @@ public final class ClusterOptions {
         return machineCount * nodesPerMachine;
     }
 
-    public boolean isExternal() {
+    public boolean hasGeneratorCpus() { return generatorCpus != null; }
+
+ public boolean isExternal() {
         return clusterFile != null;
     }
 
     /** Returns the number of CPUs that the nodes and the generator have between them. */
     public int countCpus() {
         // Where the nodes are confined, the generator is assumed to need two CPUs for every three of theirs.
-        return serverCpus == null ? processorCount : Processes.countCpus(serverCpus) * 5 / 3;
+        return serverCpus == null ? processorCount : Processes.parseCpus(serverCpus).size() * 5 / 3;
     }
 
-    /** Uses the given split if the user chose none and this process may run on all of those CPUs. */
+    /** Returns the CPUs on which nodes may run. */
+ public List<Integer> listServerCpus() { return Processes.parseCpus(Objects.requireNonNullElse(serverCpus, initialCpus)); }
+
+ /** Uses the given split if the user chose none and this process may run on all of those CPUs. */
     public void setDefaultCpus(int serverCpuCount, int generatorCpuCount) {
         int cpuCount = serverCpuCount + generatorCpuCount;
         boolean available =

@@ -39,7 +39,7 @@ public final class OwnedCluster {
             settings.setServerCpus(Objects.requireNonNullElseGet(options.serverCpus, Processes::readOwnCpus));
         }
         configure.accept(settings);
-        Progress.printLine("starting %d machines in %s", options.machineCount, directory);
+        Progress.printLine("starting a cluster in %s", directory);
         processes = LocalCluster.start(settings);
         monitor = new ServerMonitor(processes);
         sampling = BackgroundTask.start("server monitor", gate, monitor::runSampling);

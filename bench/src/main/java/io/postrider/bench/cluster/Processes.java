@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Measurements and settings of Linux processes. */
@@ -56,12 +58,10 @@ public final class Processes {
                 String.valueOf(ProcessHandle.current().pid()));
     }
 
-    /** Returns the number of CPUs in a list such as {@code 0-3,8}. */
-    static int countCpus(String cpus) {
-        return Arrays.stream(cpus.split(","))
-                .map(range -> range.split("-", 2))
-                .mapToInt(bounds -> Integer.parseInt(bounds[bounds.length - 1]) - Integer.parseInt(bounds[0]) + 1)
-                .sum();
+    /** Returns the CPUs in a list such as {@code 0-3,8}. */
+ static List<Integer> parseCpus(String cpus) {
+ return Arrays.stream(cpus.split(",")).map(range -> range.split("-", 2))
+   .flatMapToInt(bounds -> IntStream.rangeClosed(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))).boxed().toList();
     }
 
     private static String readStatusField(ProcessHandle process, String name, String valueIfExited) {

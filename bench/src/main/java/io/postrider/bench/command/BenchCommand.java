@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "SCENARIO",
         subcommands = {
             CampaignScenario.class,
-            HotMoveScenario.class,
+            ShapesBenchmark.class, HotMoveScenario.class,
             FailoverScenario.class,
             IsolationScenario.class,
             PeerScenario.class,

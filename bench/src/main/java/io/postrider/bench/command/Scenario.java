@@ -2,29 +2,17 @@ package io.postrider.bench.command;
 
 import io.postrider.bench.campaign.CampaignPlan;
 import io.postrider.bench.cluster.BenchCluster;
-import io.postrider.bench.cluster.ClusterOptions;
-import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.LoadPhase;
-import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.mailbox.Layout;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.server.local.LocalClusterOptions;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
-/** The flags, cluster, gate and output that all scenarios share. */
-abstract class Scenario implements Callable<Integer> {
+/** A benchmark on one cluster, whose default load follows from the size of the machine. */
+abstract class Scenario extends Benchmark {
     /** The size of the machine for which the full loads are defined. Smaller machines get smaller defaults. */
     private static final double FULL_CPU_COUNT = 32;
 
@@ -32,23 +20,9 @@ abstract class Scenario implements Callable<Integer> {
     static final int FULL_RATE = 2_000_000;
     static final int FULL_MOVES_PER_MINUTE = 5000;
 
-    final Gate gate = new Gate();
+    
 
-    /** The last lines on standard error, if the run is exact. */
-    final List<String> summaryLines = new ArrayList<>();
-
-    @Mixin
-    final ClusterOptions clusterOptions = new ClusterOptions();
-
-    @Option(
-            names = "--seed",
-            paramLabel = "N",
-            description = "Seed of the traffic, defects, moves and faults (default: random).")
-    long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
-
-    @Option(names = "--rate", paramLabel = "N", converter = PositiveInteger.class, description = "Messages per second.")
-    @Nullable
-    Integer rate;
+    
 
     @Option(
             names = "--mailboxes",
@@ -58,13 +32,7 @@ abstract class Scenario implements Callable<Integer> {
     @Nullable
     Integer mailboxCount;
 
-    @Option(
-            names = "--duration-seconds",
-            paramLabel = "N",
-            converter = PositiveInteger.class,
-            description = "Length of the measured window.")
-    @Nullable
-    Integer durationSeconds;
+    
 
     @Option(
             names = "--moves-per-minute",
@@ -74,13 +42,7 @@ abstract class Scenario implements Callable<Integer> {
     @Nullable
     Integer movesPerMinute;
 
-    @Option(
-            names = "--warm-up-seconds",
-            paramLabel = "N",
-            converter = PositiveInteger.OrZero.class,
-            description = "Unmeasured load before the window.")
-    @Nullable
-    Integer warmUpSeconds;
+    
 
     @Option(
             names = "--generator-threads",
@@ -90,57 +52,27 @@ abstract class Scenario implements Callable<Integer> {
     @Nullable
     Integer threadCount;
 
-    @Option(names = "--json", description = "Print the result as one JSON object.")
-    boolean json;
-
-    @Spec
-    @SuppressWarnings("NullAway.Init") // Injected by picocli.
-    CommandSpec spec;
+    
 
     /** Runs the load, reports violations to {@link #gate}, and adds the figures to {@code report}. */
     abstract void runScenario(BenchCluster cluster, Report report);
 
-    /** Checks and completes the flags before a cluster starts. */
-    void prepareOptions() {}
-
-    boolean mustSustainLoad() {
-        return true;
-    }
+    
 
     /** Adjusts the settings of the cluster that the scenario starts. */
     void configureCluster(LocalClusterOptions settings) {}
 
+    
+
     @Override
-    public Integer call() {
-        prepareOptions();
-        Progress.printLine("seed %d", seed);
-        Report report = new Report();
-        try (BenchCluster cluster = new BenchCluster(clusterOptions, this::configureCluster, gate)) {
-            runScenario(cluster, report);
-            cluster.finishScenario(report);
-        } catch (RuntimeException failure) {
-            gate.addViolation("the scenario did not finish: " + failure.getMessage());
-            throw failure;
-        } finally {
-            report.printResult(spec.commandLine().getOut(), json, seed, gate);
-        }
-        if (!gate.isExact()) {
-            spec.commandLine()
-                    .getErr()
-                    .println("NOT EXACT: " + gate.listViolations().getFirst());
-            return ExitCode.SOFTWARE;
-        }
-        summaryLines.forEach(spec.commandLine().getErr()::println);
-        return report.isSustained() || !mustSustainLoad() ? ExitCode.OK : ExitCode.SOFTWARE;
-    }
+ final void runBenchmark(Report report) {
+ try (BenchCluster cluster = new BenchCluster(clusterOptions, this::configureCluster, gate)) {
+ runScenario(cluster, report);
+ cluster.finishScenario(report);
+ }
+ }
 
-    final void checkUsage(boolean valid, String message) {
-        if (!valid) {
-            throw new ParameterException(spec.commandLine(), message);
-        }
-    }
-
-    final void requireOwnCluster(String subject) {
+ final void requireOwnCluster(String subject) {
         checkUsage(!clusterOptions.isExternal(), subject + " needs the nodes' processes, so it cannot use --cluster");
     }
 

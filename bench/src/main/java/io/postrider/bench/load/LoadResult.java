@@ -58,7 +58,14 @@ public record LoadResult(
         window.addFigures(report);
     }
 
-    /** Combines the results of two processes that ran the same phase on different channels. */
+    public void addMovingAndWarmUpFigures(Report report) {
+ window.addMovingFigures(report, phase.outputInterval());
+ Report section = report.addSection("warmUp");
+ warmUp.addFigures(section);
+ warmUp.addMovingFigures(section, phase.outputInterval());
+ }
+
+ /** Combines the results of two processes that ran the same phase on different channels. */
     public LoadResult mergeWith(LoadResult other) {
         return new LoadResult(
                 phase,

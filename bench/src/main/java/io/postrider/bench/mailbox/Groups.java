@@ -10,7 +10,9 @@ import java.util.Map;
 
 /** Loads the benchmarks' handler groups from the resource directory {@code io/postrider/bench/groups}. */
 public final class Groups {
-    private Groups() {}
+    private static final String DIRECTORY = "/io/postrider/bench/groups/";
+
+ private Groups() {}
 
     /** Defines the group in the file {@code name}.js. */
     public static GroupSpec defineGroup(String name, Map<String, ?> params) {
@@ -25,8 +27,12 @@ public final class Groups {
 
     /** Defines the group in the file {@code name}.js, with code that differs for each {@code revision}. */
     public static GroupSpec defineRevision(String name, long revision) {
-        String source = readSource(name + ".js").replaceFirst("\\{", "{ revision: " + revision + ",");
-        return createSpec(name, source, "", Map.of());
+ return defineRevision(name, name + ".js", revision, Map.of());
+ }
+
+ public static GroupSpec defineRevision(String name, String fileName, long revision, Map<String, ?> params) {
+ String source = readSource(fileName).replaceFirst("\\{", "{ revision: " + revision + ",");
+        return createSpec(name, source, "", params);
     }
 
     private static GroupSpec createSpec(String name, String source, String className, Map<String, ?> params) {
@@ -43,6 +49,9 @@ public final class Groups {
     }
 
     private static String readSource(String fileName) {
-        return TextResources.readText("/io/postrider/bench/groups/" + fileName);
+        String source = TextResources.readText(DIRECTORY + fileName);
+ if (!source.contains("this.digest")) { return source; }
+ // Joins the members of the two object expressions.
+ return source.substring(0, source.lastIndexOf('}')) + TextResources.readText(DIRECTORY + "digests.js").substring(1);
     }
 }

@@ -2,6 +2,7 @@ package io.postrider.bench.mailbox;
 
 import io.postrider.bench.load.Activity;
 import io.postrider.bench.load.LoadGenerator;
+import io.postrider.bench.load.OutputRequest;
 import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.protocol.value.ValueReader;
 import java.util.List;
@@ -28,4 +29,9 @@ public interface Workload<C extends MailboxChannel> {
 
     /** Decodes one output and passes it to {@code generator}. Called on several threads. */
     void readOutput(ValueReader output, LoadGenerator generator);
+
+ /** Passes the next four values of {@code output} to {@code generator}: device, sequence, intended time and request. */
+ static void recordOutput(ValueReader output, LoadGenerator generator) {
+ generator.recordOutput(output.readInt(), output.readLong(), output.readLong(), OutputRequest.values()[output.readInt()]);
+ }
 }
