@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The simulated devices of a campaign, and the silence alarms that this process's subscribers have received. */
 final class CampaignWorkload implements Workload<DeviceChannel> {
-    
 
     private final CampaignPlan plan;
     private final RelocationPlan relocations;

@@ -64,19 +64,18 @@ public final class LiveAttacher {
                 mailboxIndexes.stream().map(load.getLayout()::getMailbox).toList());
         revision += attachment == CampaignPlan.Attachment.NEW_CODE_EACH_TIME ? 1 : 0;
 
-        List<LoadChannel> channels = mailboxIndexes.stream().<LoadChannel>flatMap(index -> load.listChannels(index).stream())
+        List<LoadChannel> channels = mailboxIndexes.stream()
+                .<LoadChannel>flatMap(index -> load.listChannels(index).stream())
                 .toList();
         // A message whose output has arrived is certainly accepted.
-        long[] acceptedBeforeAttach = channels.stream()
-                .mapToLong(LoadChannel::getLastOutputSequence)
-                .toArray();
+        long[] acceptedBeforeAttach =
+                channels.stream().mapToLong(LoadChannel::getLastOutputSequence).toArray();
         client.attachGroup(selector, Groups.defineRevision(GROUP, revision)).join();
         long[] sentAfterAttach =
                 channels.stream().mapToLong(LoadChannel::getSequence).toArray();
         task.sleepFor(HALF_PERIOD_MICROS);
-        long[] acceptedBeforeDetach = channels.stream()
-                .mapToLong(LoadChannel::getLastOutputSequence)
-                .toArray();
+        long[] acceptedBeforeDetach =
+                channels.stream().mapToLong(LoadChannel::getLastOutputSequence).toArray();
         Map<Integer, TraceRange> ranges = new HashMap<>();
         client.detachGroup(selector, GROUP, false)
                 .join()

@@ -57,7 +57,7 @@ public final class ClusterOptions {
     public boolean mayBeForming;
 
     private final String initialCpus = Processes.readOwnCpus();
- private final int processorCount = Runtime.getRuntime().availableProcessors();
+    private final int processorCount = Runtime.getRuntime().availableProcessors();
 
     public void addServerJvmOptions(List<String> options) {
         serverJvmOptions.addAll(options);
@@ -67,22 +67,28 @@ public final class ClusterOptions {
         return machineCount * nodesPerMachine;
     }
 
-    public boolean hasGeneratorCpus() { return generatorCpus != null; }
+    public boolean hasGeneratorCpus() {
+        return generatorCpus != null;
+    }
 
- public boolean isExternal() {
+    public boolean isExternal() {
         return clusterFile != null;
     }
 
     /** Returns the number of CPUs that the nodes and the generator have between them. */
     public int countCpus() {
         // Where the nodes are confined, the generator is assumed to need two CPUs for every three of theirs.
-        return serverCpus == null ? processorCount : Processes.parseCpus(serverCpus).size() * 5 / 3;
+        return serverCpus == null
+                ? processorCount
+                : Processes.parseCpus(serverCpus).size() * 5 / 3;
     }
 
     /** Returns the CPUs on which nodes may run. */
- public List<Integer> listServerCpus() { return Processes.parseCpus(Objects.requireNonNullElse(serverCpus, initialCpus)); }
+    public List<Integer> listServerCpus() {
+        return Processes.parseCpus(Objects.requireNonNullElse(serverCpus, initialCpus));
+    }
 
- /** Uses the given split if the user chose none and this process may run on all of those CPUs. */
+    /** Uses the given split if the user chose none and this process may run on all of those CPUs. */
     public void setDefaultCpus(int serverCpuCount, int generatorCpuCount) {
         int cpuCount = serverCpuCount + generatorCpuCount;
         boolean available =

@@ -59,9 +59,13 @@ public final class Processes {
     }
 
     /** Returns the CPUs in a list such as {@code 0-3,8}. */
- static List<Integer> parseCpus(String cpus) {
- return Arrays.stream(cpus.split(",")).map(range -> range.split("-", 2))
-   .flatMapToInt(bounds -> IntStream.rangeClosed(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))).boxed().toList();
+    static List<Integer> parseCpus(String cpus) {
+        return Arrays.stream(cpus.split(","))
+                .map(range -> range.split("-", 2))
+                .flatMapToInt(bounds ->
+                        IntStream.rangeClosed(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1])))
+                .boxed()
+                .toList();
     }
 
     private static String readStatusField(ProcessHandle process, String name, String valueIfExited) {

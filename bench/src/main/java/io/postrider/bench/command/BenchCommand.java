@@ -9,7 +9,8 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "SCENARIO",
         subcommands = {
             CampaignScenario.class,
-            ShapesBenchmark.class, HotMoveScenario.class,
+            ShapesBenchmark.class,
+            HotMoveScenario.class,
             FailoverScenario.class,
             IsolationScenario.class,
             PeerScenario.class,

@@ -18,12 +18,12 @@ import picocli.CommandLine.Spec;
 
 /** The flags, gate, output and exit code that all benchmarks share. */
 abstract class Benchmark implements Callable<Integer> {
-final Gate gate = new Gate();
+    final Gate gate = new Gate();
 
     /** The last lines on standard error, if the run is exact. */
     final List<String> summaryLines = new ArrayList<>();
 
-@Mixin
+    @Mixin
     final ClusterOptions clusterOptions = new ClusterOptions();
 
     @Option(
@@ -36,7 +36,7 @@ final Gate gate = new Gate();
     @Nullable
     Integer rate;
 
-@Option(
+    @Option(
             names = "--duration-seconds",
             paramLabel = "N",
             converter = PositiveInteger.class,
@@ -44,7 +44,7 @@ final Gate gate = new Gate();
     @Nullable
     Integer durationSeconds;
 
-@Option(
+    @Option(
             names = "--warm-up-seconds",
             paramLabel = "N",
             converter = PositiveInteger.OrZero.class,
@@ -52,30 +52,30 @@ final Gate gate = new Gate();
     @Nullable
     Integer warmUpSeconds;
 
-@Option(names = "--json", description = "Print the result as one JSON object.")
+    @Option(names = "--json", description = "Print the result as one JSON object.")
     boolean json;
 
     @Spec
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     CommandSpec spec;
 
-/** Runs the load, reports violations to {@link #gate}, and adds the figures to {@code report}. */
-abstract void runBenchmark(Report report);
+    /** Runs the load, reports violations to {@link #gate}, and adds the figures to {@code report}. */
+    abstract void runBenchmark(Report report);
 
-/** Checks and completes the flags before a cluster starts. */
+    /** Checks and completes the flags before a cluster starts. */
     void prepareOptions() {}
 
     boolean mustSustainLoad() {
         return true;
     }
 
-@Override
+    @Override
     public Integer call() {
         prepareOptions();
         Progress.printLine("seed %d", seed);
         Report report = new Report();
         try {
- runBenchmark(report);
+            runBenchmark(report);
         } catch (RuntimeException failure) {
             gate.addViolation("the scenario did not finish: " + failure.getMessage());
             throw failure;
@@ -97,5 +97,4 @@ abstract void runBenchmark(Report report);
             throw new ParameterException(spec.commandLine(), message);
         }
     }
-
 }

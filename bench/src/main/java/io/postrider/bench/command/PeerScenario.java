@@ -30,7 +30,6 @@ import picocli.CommandLine.Option;
 final class PeerScenario extends Scenario {
     private static final int SERVER_CPU_COUNT = 12;
     private static final int GENERATOR_CPU_COUNT = 8;
-    
 
     enum Language {
         JAVASCRIPT,

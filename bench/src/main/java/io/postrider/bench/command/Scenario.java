@@ -20,10 +20,6 @@ abstract class Scenario extends Benchmark {
     static final int FULL_RATE = 2_000_000;
     static final int FULL_MOVES_PER_MINUTE = 5000;
 
-    
-
-    
-
     @Option(
             names = "--mailboxes",
             paramLabel = "N",
@@ -31,8 +27,6 @@ abstract class Scenario extends Benchmark {
             description = "Number of mailboxes.")
     @Nullable
     Integer mailboxCount;
-
-    
 
     @Option(
             names = "--moves-per-minute",
@@ -42,8 +36,6 @@ abstract class Scenario extends Benchmark {
     @Nullable
     Integer movesPerMinute;
 
-    
-
     @Option(
             names = "--generator-threads",
             paramLabel = "N",
@@ -52,27 +44,21 @@ abstract class Scenario extends Benchmark {
     @Nullable
     Integer threadCount;
 
-    
-
     /** Runs the load, reports violations to {@link #gate}, and adds the figures to {@code report}. */
     abstract void runScenario(BenchCluster cluster, Report report);
-
-    
 
     /** Adjusts the settings of the cluster that the scenario starts. */
     void configureCluster(LocalClusterOptions settings) {}
 
-    
-
     @Override
- final void runBenchmark(Report report) {
- try (BenchCluster cluster = new BenchCluster(clusterOptions, this::configureCluster, gate)) {
- runScenario(cluster, report);
- cluster.finishScenario(report);
- }
- }
+    final void runBenchmark(Report report) {
+        try (BenchCluster cluster = new BenchCluster(clusterOptions, this::configureCluster, gate)) {
+            runScenario(cluster, report);
+            cluster.finishScenario(report);
+        }
+    }
 
- final void requireOwnCluster(String subject) {
+    final void requireOwnCluster(String subject) {
         checkUsage(!clusterOptions.isExternal(), subject + " needs the nodes' processes, so it cannot use --cluster");
     }
 

@@ -59,13 +59,13 @@ public record LoadResult(
     }
 
     public void addMovingAndWarmUpFigures(Report report) {
- window.addMovingFigures(report, phase.outputInterval());
- Report section = report.addSection("warmUp");
- warmUp.addFigures(section);
- warmUp.addMovingFigures(section, phase.outputInterval());
- }
+        window.addMovingFigures(report, phase.outputInterval());
+        Report section = report.addSection("warmUp");
+        warmUp.addFigures(section);
+        warmUp.addMovingFigures(section, phase.outputInterval());
+    }
 
- /** Combines the results of two processes that ran the same phase on different channels. */
+    /** Combines the results of two processes that ran the same phase on different channels. */
     public LoadResult mergeWith(LoadResult other) {
         return new LoadResult(
                 phase,

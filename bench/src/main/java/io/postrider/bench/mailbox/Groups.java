@@ -12,7 +12,7 @@ import java.util.Map;
 public final class Groups {
     private static final String DIRECTORY = "/io/postrider/bench/groups/";
 
- private Groups() {}
+    private Groups() {}
 
     /** Defines the group in the file {@code name}.js. */
     public static GroupSpec defineGroup(String name, Map<String, ?> params) {
@@ -27,11 +27,11 @@ public final class Groups {
 
     /** Defines the group in the file {@code name}.js, with code that differs for each {@code revision}. */
     public static GroupSpec defineRevision(String name, long revision) {
- return defineRevision(name, name + ".js", revision, Map.of());
- }
+        return defineRevision(name, name + ".js", revision, Map.of());
+    }
 
- public static GroupSpec defineRevision(String name, String fileName, long revision, Map<String, ?> params) {
- String source = readSource(fileName).replaceFirst("\\{", "{ revision: " + revision + ",");
+    public static GroupSpec defineRevision(String name, String fileName, long revision, Map<String, ?> params) {
+        String source = readSource(fileName).replaceFirst("\\{", "{ revision: " + revision + ",");
         return createSpec(name, source, "", params);
     }
 
@@ -50,8 +50,11 @@ public final class Groups {
 
     private static String readSource(String fileName) {
         String source = TextResources.readText(DIRECTORY + fileName);
- if (!source.contains("this.digest")) { return source; }
- // Joins the members of the two object expressions.
- return source.substring(0, source.lastIndexOf('}')) + TextResources.readText(DIRECTORY + "digests.js").substring(1);
+        if (!source.contains("this.digest")) {
+            return source;
+        }
+        // Joins the members of the two object expressions.
+        return source.substring(0, source.lastIndexOf('}'))
+                + TextResources.readText(DIRECTORY + "digests.js").substring(1);
     }
 }

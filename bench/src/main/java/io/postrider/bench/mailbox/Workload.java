@@ -30,8 +30,9 @@ public interface Workload<C extends MailboxChannel> {
     /** Decodes one output and passes it to {@code generator}. Called on several threads. */
     void readOutput(ValueReader output, LoadGenerator generator);
 
- /** Passes the next four values of {@code output} to {@code generator}: device, sequence, intended time and request. */
- static void recordOutput(ValueReader output, LoadGenerator generator) {
- generator.recordOutput(output.readInt(), output.readLong(), output.readLong(), OutputRequest.values()[output.readInt()]);
- }
+    /** Passes the next four values of {@code output} to {@code generator}: device, sequence, intended time and request. */
+    static void recordOutput(ValueReader output, LoadGenerator generator) {
+        generator.recordOutput(
+                output.readInt(), output.readLong(), output.readLong(), OutputRequest.values()[output.readInt()]);
+    }
 }

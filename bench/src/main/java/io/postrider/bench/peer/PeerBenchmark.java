@@ -57,14 +57,15 @@ public final class PeerBenchmark {
     }
 
     /** Reports and returns the window with the worst p99 of the three at the highest sustained rate, or else the last one. */
- private LoadResult searchRate(int initialRate, int seconds) {
+    private LoadResult searchRate(int initialRate, int seconds) {
         Optional<Integer> rate = RateSearch.findMaxRate(
-                        initialRate,
-                        seconds,
-                        (trialRate, trialSeconds) ->
-                                runTrial(trialRate, trialSeconds).result().isSustained())
-                ;
- Progress.printLine("highest sustained rate: %s", rate.map(found -> found + " messages/s").orElse("none"));
+                initialRate,
+                seconds,
+                (trialRate, trialSeconds) ->
+                        runTrial(trialRate, trialSeconds).result().isSustained());
+        Progress.printLine(
+                "highest sustained rate: %s",
+                rate.map(found -> found + " messages/s").orElse("none"));
         Trial worst = Collections.max(
                 trials.subList(trials.size() - (rate.isPresent() ? RateSearch.REPEAT_COUNT : 1), trials.size()),
                 Comparator.comparingDouble(

@@ -10,9 +10,9 @@ public final class PeerTraffic {
     public static final int PARTITION_COUNT = 12;
     public static final int SENDER_COUNT = 4;
     /** Each has its own client or producer. A saturated client and its sender thread use about 1.4 CPUs. */
- public static final int GENERATOR_THREAD_COUNT = 6;
+    public static final int GENERATOR_THREAD_COUNT = 6;
 
- public static final int MESSAGE_BYTES = 100;
+    public static final int MESSAGE_BYTES = 100;
     public static final int OUTPUT_INTERVAL = 100;
     public static final int INITIAL_SEARCH_RATE = 1_500_000;
     public static final int WARM_UP_SECONDS = 27;

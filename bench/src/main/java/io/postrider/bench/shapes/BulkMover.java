@@ -39,7 +39,11 @@ final class BulkMover {
     }
 
     void addFigures(Report report) {
-        report.addFigure("moveCount", hopCounts.values().stream().mapToLong(Integer::longValue).sum())
+        report.addFigure(
+                        "moveCount",
+                        hopCounts.values().stream()
+                                .mapToLong(Integer::longValue)
+                                .sum())
                 .addFigure("bulkMoveMaxMs", Latencies.copyOf(durations).getPercentileMs(100));
     }
 
@@ -51,7 +55,8 @@ final class BulkMover {
             for (int index = 0; index < shape.countMailboxes(stage); index++) {
                 if (index == 0 || random.nextInt(100) < shape.movedPercent()) {
                     String name = mailboxes.getPrefix(stage) + index;
-                    moves.add(new MailboxMove(name, load.getLayout().getLocation(index, stage + hopCounts.merge(name, 1, Integer::sum))));
+                    moves.add(new MailboxMove(
+                            name, load.getLayout().getLocation(index, stage + hopCounts.merge(name, 1, Integer::sum))));
                     if (stage == 0) {
                         windows.add(load.getGenerator().openMoveWindow(index));
                     }

@@ -22,7 +22,8 @@ final class CapacitySearch {
         int probesWithoutGain = 0;
         for (int count = 0; count < MAX_PROBE_COUNT && probesWithoutGain < MAX_PROBES_WITHOUT_GAIN; count++) {
             Probe probe = runProbe.apply(rate);
-            probesWithoutGain = probe.sustained() || probe.handledPerSecond() > capacity * MIN_GAIN ? 0 : probesWithoutGain + 1;
+            probesWithoutGain =
+                    probe.sustained() || probe.handledPerSecond() > capacity * MIN_GAIN ? 0 : probesWithoutGain + 1;
             capacity = Math.max(capacity, probe.handledPerSecond());
             rate *= probe.sustained() ? 2 : 1;
         }

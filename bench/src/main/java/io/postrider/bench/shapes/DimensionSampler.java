@@ -39,12 +39,14 @@ final class DimensionSampler {
         return values.stream()
                 .filter(value -> value.toString().equalsIgnoreCase(text))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("%s is '%s'; expected one of %s".formatted(name, text, values)));
+                .orElseThrow(() ->
+                        new IllegalArgumentException("%s is '%s'; expected one of %s".formatted(name, text, values)));
     }
 
     void requireOverridesUsed() {
         if (!unusedOverrides.isEmpty()) {
-            throw new IllegalArgumentException("unknown dimensions " + unusedOverrides.keySet() + "; expected any of " + names);
+            throw new IllegalArgumentException(
+                    "unknown dimensions " + unusedOverrides.keySet() + "; expected any of " + names);
         }
     }
 

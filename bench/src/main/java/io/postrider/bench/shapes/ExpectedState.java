@@ -25,7 +25,9 @@ final class ExpectedState {
         int index = mailboxIndex;
         for (int stage = 0; stage <= (forwarded ? shape.chainLength() : 0); stage++) {
             int entryCount = shape.countEntries(stage);
-            stages.get(stage).addAndGet(index * entryCount + Integer.remainderUnsigned(word, entryCount), ((long) word << 32) + 1);
+            stages.get(stage)
+                    .addAndGet(
+                            index * entryCount + Integer.remainderUnsigned(word, entryCount), ((long) word << 32) + 1);
             index /= shape.fanIn();
         }
     }
@@ -46,6 +48,7 @@ final class ExpectedState {
         for (int depth = 0; depth < shape.nesting(); depth++) {
             state = Map.of("child", state);
         }
-        return new TreeMap<>(Map.of("pendingExpirationCount", 0, "unexpectedExpirationCount", 0, "digests", digests, "state", state));
+        return new TreeMap<>(Map.of(
+                "pendingExpirationCount", 0, "unexpectedExpirationCount", 0, "digests", digests, "state", state));
     }
 }

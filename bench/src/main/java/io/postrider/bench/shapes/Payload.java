@@ -14,7 +14,14 @@ import java.util.stream.Stream;
 /** The encoded variable part of a message body, with the digest that {@code shape.js} computes from it. */
 public record Payload(byte[] encoded, int digest) {
     /** The JavaScript form of a payload. */
-    public enum Kind { BYTES, ASCII_TEXT, UNICODE_TEXT, NUMBERS, OBJECT, RECORDS }
+    public enum Kind {
+        BYTES,
+        ASCII_TEXT,
+        UNICODE_TEXT,
+        NUMBERS,
+        OBJECT,
+        RECORDS
+    }
 
     /** Returns a random payload whose encoding has about {@code byteCount} bytes. */
     static Payload drawPayload(Kind kind, int byteCount, SplittableRandom random) {
@@ -22,9 +29,15 @@ public record Payload(byte[] encoded, int digest) {
             case BYTES -> drawBytes(byteCount, random);
             case ASCII_TEXT -> drawText(byteCount, 'a', random);
             case UNICODE_TEXT -> drawText(byteCount / 2, 0x4e00, random);
-            case NUMBERS -> Stream.generate(() -> drawReading(random)).limit(Math.ceilDiv(byteCount, 9)).toList();
+            case NUMBERS ->
+                Stream.generate(() -> drawReading(random))
+                        .limit(Math.ceilDiv(byteCount, 9))
+                        .toList();
             case OBJECT -> drawObject(Math.ceilDiv(byteCount, 18), random);
-            case RECORDS -> Stream.generate(() -> drawRecord(random)).limit(Math.ceilDiv(byteCount, 60)).toList();
+            case RECORDS ->
+                Stream.generate(() -> drawRecord(random))
+                        .limit(Math.ceilDiv(byteCount, 60))
+                        .toList();
         };
         return new Payload(Values.encode(value), digestValue(value));
     }
@@ -36,7 +49,8 @@ public record Payload(byte[] encoded, int digest) {
     }
 
     private static String drawText(int length, int firstCodePoint, SplittableRandom random) {
-        return new String(random.ints(length, firstCodePoint, firstCodePoint + 26).toArray(), 0, length);
+        return new String(
+                random.ints(length, firstCodePoint, firstCodePoint + 26).toArray(), 0, length);
     }
 
     private static double drawReading(SplittableRandom random) {
@@ -60,10 +74,12 @@ public record Payload(byte[] encoded, int digest) {
             case Double number -> Digests.digestNumber(number);
             case String text -> Digests.digestText(text);
             case byte[] bytes -> Digests.digestBytes(bytes, 0, bytes.length);
-            case List<?> list -> list.stream().mapToInt(Payload::digestValue).reduce(list.size(), LoadChannel::extendDigest);
-            case Map<?, ?> object -> object.entrySet().stream()
-                    .mapToInt(entry -> digestValue(entry.getKey()) + digestValue(entry.getValue()))
-                    .reduce(0, LoadChannel::extendDigest);
+            case List<?> list ->
+                list.stream().mapToInt(Payload::digestValue).reduce(list.size(), LoadChannel::extendDigest);
+            case Map<?, ?> object ->
+                object.entrySet().stream()
+                        .mapToInt(entry -> digestValue(entry.getKey()) + digestValue(entry.getValue()))
+                        .reduce(0, LoadChannel::extendDigest);
             default -> throw new IllegalArgumentException("a payload cannot hold " + value.getClass());
         };
     }

@@ -40,9 +40,18 @@ public record Shape(
     private static final int MAX_BYTES_PER_OUTPUT = 100_000;
 
     /** The JavaScript type that holds a briefcase's entries. */
-    public enum Container { OBJECT, ARRAY, MAP }
+    public enum Container {
+        OBJECT,
+        ARRAY,
+        MAP
+    }
 
-    public enum Timers { NONE, WATCHDOG, REPEATING, DEADLINES }
+    public enum Timers {
+        NONE,
+        WATCHDOG,
+        REPEATING,
+        DEADLINES
+    }
 
     /**
      * Draws the shape of {@code seed}. {@code overrides} replace the values of the dimensions that they name.

@@ -26,14 +26,23 @@ final class ShapeChannel extends MailboxChannel {
 
     /** Returns the digests of one mailbox's channels, up to the last that has sent a message. */
     static List<Integer> listDigests(List<ShapeChannel> channels) {
-        return channels.reversed().stream().dropWhile(channel -> channel.getSequence() == 0).map(channel -> channel.digest).toList().reversed();
+        return channels.reversed().stream()
+                .dropWhile(channel -> channel.getSequence() == 0)
+                .map(channel -> channel.digest)
+                .toList()
+                .reversed();
     }
 
     @Override
     protected void writeBody(ValueWriter body, long intendedMicros, OutputRequest output) {
         Payload payload = payloads.get(random.nextInt(payloads.size()));
-        body.beginObject(BODY_SHAPE).writeInt(getId()).writeLong(getSequence()).writeLong(intendedMicros).writeInt(output.ordinal())
-                .getOutput().writeRaw(payload.encoded(), 0, payload.encoded().length);
+        body.beginObject(BODY_SHAPE)
+                .writeInt(getId())
+                .writeLong(getSequence())
+                .writeLong(intendedMicros)
+                .writeInt(output.ordinal())
+                .getOutput()
+                .writeRaw(payload.encoded(), 0, payload.encoded().length);
         int header = (int) getSequence() * 4099 + getId() * 31 + output.ordinal();
         int word = header + Digests.digestNumber((double) intendedMicros) + payload.digest();
         digest = extendDigest(digest, word);

@@ -35,7 +35,8 @@ record ShapeMailboxes(Shape shape, Layout layout) {
             IntFunction<List<GroupSpec>> listGroups = defineGroups(stage);
             List<MailboxSpec> specs = new ArrayList<>();
             for (int index = 0; index < shape.countMailboxes(stage); index++) {
-                specs.add(new MailboxSpec(getPrefix(stage) + index, layout.getLocation(index, stage), listGroups.apply(index), null));
+                specs.add(new MailboxSpec(
+                        getPrefix(stage) + index, layout.getLocation(index, stage), listGroups.apply(index), null));
             }
             client.createMailboxes(specs).join();
         }
@@ -45,9 +46,14 @@ record ShapeMailboxes(Shape shape, Layout layout) {
     private IntFunction<List<GroupSpec>> defineGroups(int stage) {
         int groupCount = countGroups(stage);
         Map<Integer, List<GroupSpec>> groupsByFirstSource = new HashMap<>();
-        return mailboxIndex -> groupsByFirstSource.computeIfAbsent(mailboxIndex * groupCount % shape.sources(),
+        return mailboxIndex -> groupsByFirstSource.computeIfAbsent(
+                mailboxIndex * groupCount % shape.sources(),
                 firstSource -> IntStream.range(0, groupCount)
-                        .mapToObj(index -> Groups.defineRevision(getGroupName(index), "shape.js", (firstSource + index) % shape.sources(), createParams(stage, index)))
+                        .mapToObj(index -> Groups.defineRevision(
+                                getGroupName(index),
+                                "shape.js",
+                                (firstSource + index) % shape.sources(),
+                                createParams(stage, index)))
                         .toList());
     }
 

@@ -54,12 +54,16 @@ public final class ShapeRun implements AutoCloseable {
     public int measureCapacity() {
         int initialRate = Math.min(MAX_INITIAL_RATE, MAX_INITIAL_BYTES_PER_SECOND / shape.bodyBytes() / shape.groups());
         int capacity = CapacitySearch.findCapacity(initialRate, rate -> {
-            LoadResult result = load.getGenerator().startPhase(new LoadPhase(rate, 0, 1, PROBE_SECONDS, shape.effectInterval()), LoadObserver.NONE).awaitResult();
-            // The outputs show only the first group, so the time that the others still need counts against the throughput.
+            LoadResult result = load.getGenerator()
+                    .startPhase(new LoadPhase(rate, 0, 1, PROBE_SECONDS, shape.effectInterval()), LoadObserver.NONE)
+                    .awaitResult();
+            // The outputs show only the first group, so the time that the others still need counts against the
+            // throughput.
             long startMicros = RunClock.getMicros();
             load.waitUntilHandled();
             double lagSeconds = (RunClock.getMicros() - startMicros) / 1e6;
-            long handledPerSecond = Math.min(result.getHandledPerSecond(), Math.round(result.sentCount() / (1 + PROBE_SECONDS + lagSeconds)));
+            long handledPerSecond = Math.min(
+                    result.getHandledPerSecond(), Math.round(result.sentCount() / (1 + PROBE_SECONDS + lagSeconds)));
             Progress.printLine("probe at %d messages/s handled %d", rate, handledPerSecond);
             return new CapacitySearch.Probe(result.isSustained(), handledPerSecond);
         });
@@ -71,8 +75,12 @@ public final class ShapeRun implements AutoCloseable {
         BulkMover mover = new BulkMover(mailboxes, load);
         LiveAttacher attacher = new LiveAttacher(load, shape.attachment(), new SplittableRandom(shape.seed()));
         RunningPhase running = load.getGenerator().startPhase(phase, LoadObserver.NONE);
-        try (BackgroundTask moves = BackgroundTask.start("moves", context.gate(), task -> mover.runMoves(running, workload.listEventOffsets(0.3), task));
-                BackgroundTask _ = BackgroundTask.start("attachments", context.gate(), task -> attacher.runAttachments(running, task))) {
+        try (BackgroundTask moves = BackgroundTask.start(
+                        "moves",
+                        context.gate(),
+                        task -> mover.runMoves(running, workload.listEventOffsets(0.3), task));
+                BackgroundTask _ = BackgroundTask.start(
+                        "attachments", context.gate(), task -> attacher.runAttachments(running, task))) {
             cpuMeter.measureWindow(running);
             moves.requestStop();
         }
@@ -98,18 +106,21 @@ public final class ShapeRun implements AutoCloseable {
     }
 
     private void checkStage(int stage, long deadlineMicros) {
-        BriefcaseReader reader = new BriefcaseReader(context.client(), index -> mailboxes.getPrefix(stage) + index, context.gate());
+        BriefcaseReader reader =
+                new BriefcaseReader(context.client(), index -> mailboxes.getPrefix(stage) + index, context.gate());
         for (int groupIndex = 0; groupIndex < mailboxes.countGroups(stage); groupIndex++) {
             int[] indexes = IntStream.range(0, shape.countMailboxes(stage)).toArray();
             while (indexes.length > 0) {
                 IntArrayList indexesWithTimers = new IntArrayList();
                 reader.checkBriefcases(indexes, ShapeMailboxes.getGroupName(groupIndex), (index, briefcase) -> {
-                    if (!Objects.equals(briefcase.get("pendingExpirationCount"), 0) && RunClock.getMicros() < deadlineMicros) {
+                    if (!Objects.equals(briefcase.get("pendingExpirationCount"), 0)
+                            && RunClock.getMicros() < deadlineMicros) {
                         indexesWithTimers.add(index);
                         return Optional.empty();
                     }
                     List<Integer> digests = stage == 0 ? ShapeChannel.listDigests(load.listChannels(index)) : List.of();
-                    return BriefcaseReader.compareBriefcase(briefcase, expectedState.computeBriefcase(stage, index, digests));
+                    return BriefcaseReader.compareBriefcase(
+                            briefcase, expectedState.computeBriefcase(stage, index, digests));
                 });
                 indexes = indexesWithTimers.toIntArray();
                 RunClock.sleepFor(indexes.length == 0 ? 0 : shape.timerMs() * RunClock.MILLISECOND);

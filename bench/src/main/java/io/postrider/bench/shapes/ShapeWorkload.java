@@ -42,7 +42,8 @@ final class ShapeWorkload implements Workload<ShapeChannel> {
     /** Returns the offsets of a kind of periodic event. Even a short run has one. */
     long[] listEventOffsets(double periodFraction) {
         long first = (long) (Math.min(runMicros, Shape.EVENT_PERIOD_MICROS) * periodFraction);
-        return LongStream.iterate(first, offset -> offset < runMicros, offset -> offset + Shape.EVENT_PERIOD_MICROS).toArray();
+        return LongStream.iterate(first, offset -> offset < runMicros, offset -> offset + Shape.EVENT_PERIOD_MICROS)
+                .toArray();
     }
 
     @Override
@@ -54,10 +55,12 @@ final class ShapeWorkload implements Workload<ShapeChannel> {
     @Override
     public List<DeviceSpec> listDevices(Layout layout, int mailboxIndex) {
         SplittableRandom random = new SplittableRandom(shape.seed() + mailboxIndex);
-        LongStream reconnections = Arrays.stream(listEventOffsets(0.7)).filter(_ -> random.nextInt(100) < shape.reconnectedPercent());
+        LongStream reconnections =
+                Arrays.stream(listEventOffsets(0.7)).filter(_ -> random.nextInt(100) < shape.reconnectedPercent());
         List<DeviceSpec> devices = new ArrayList<>();
         long startOffset = 0;
-        for (long endOffset : LongStream.concat(reconnections, LongStream.of(Activity.NO_END)).toArray()) {
+        for (long endOffset :
+                LongStream.concat(reconnections, LongStream.of(Activity.NO_END)).toArray()) {
             Activity activity = new Activity(1.0 / shape.sendersPerMailbox(), startOffset, endOffset, false);
             for (int count = 0; count < shape.sendersPerMailbox(); count++) {
                 devices.add(new DeviceSpec(devices.size(), layout.getSiteIndex(mailboxIndex), activity));

@@ -63,7 +63,9 @@ class ScenarioTest {
     void refusesInvalidFlagsBeforeStartingCluster() {
         for (String arguments : List.of(
                 "campaign --rate 0",
-                "campaign --groups 1", "shapes --set size=1", "shapes --set groups=0",
+                "campaign --groups 1",
+                "shapes --set size=1",
+                "shapes --set groups=0",
                 "campaign --hot-rate 500 --rate 400",
                 "failover --cluster operator.json")) {
             StringWriter errors = new StringWriter();
@@ -179,34 +181,70 @@ class ScenarioTest {
         }
 
         @ParameterizedTest
- @CsvSource({"bytes,object,none", "unicode_text,array,watchdog", "records,map,repeating", "numbers,map,deadlines"})
- void runsShape(String bodyKind, String container, String timers) throws IOException {
-   JsonNode result = runScenario("shapes --seed 1 --rate 200 --warm-up-seconds 0 --duration-seconds 1 --cluster " + cluster.getOperatorFile()
-      + " --set mailboxes=10,entries=5,sources=2,groups=2,sendersPerMailbox=2,bodyBytes=99,timerMs=200"
-      + ",chainLength=2,fanIn=3,movedPercent=25,reconnectedPercent=25,effectInterval=5"
-      + ",bodyKind=%s,container=%s,timers=%s".formatted(bodyKind, container, timers));
-   assertThat(result.at("/shapes/0/moveCount").asInt()).isGreaterThanOrEqualTo(3);
-   assertThat(result.get("worstLatencyP99Ms")).isEqualTo(result.at("/shapes/0/latencyP99Ms"));
- }
+        @CsvSource({"bytes,object,none", "unicode_text,array,watchdog", "records,map,repeating", "numbers,map,deadlines"
+        })
+        void runsShape(String bodyKind, String container, String timers) throws IOException {
+            JsonNode result =
+                    runScenario("shapes --seed 1 --rate 200 --warm-up-seconds 0 --duration-seconds 1 --cluster "
+                            + cluster.getOperatorFile()
+                            + " --set mailboxes=10,entries=5,sources=2,groups=2,sendersPerMailbox=2,bodyBytes=99,timerMs=200"
+                            + ",chainLength=2,fanIn=3,movedPercent=25,reconnectedPercent=25,effectInterval=5"
+                            + ",bodyKind=%s,container=%s,timers=%s".formatted(bodyKind, container, timers));
+            assertThat(result.at("/shapes/0/moveCount").asInt()).isGreaterThanOrEqualTo(3);
+            assertThat(result.get("worstLatencyP99Ms")).isEqualTo(result.at("/shapes/0/latencyP99Ms"));
+        }
 
- @Test
- void failsShapeWhenNestedEntryIsWrongOrUnsetTimerExpires() {
-   Shape shape = Shape.drawShape(1, Map.of("mailboxes", "10", "entries", "2", "sources", "1", "groups", "1", "sendersPerMailbox", "1", "timers", "none", "chainLength", "0", "hottestPercent", "10"));
-   String source = new String(Groups.defineGroup("shape", Map.of()).code().content(), StandardCharsets.UTF_8);
-   Map<String, String> faults = Map.of("wrong-shape/rig/0", "entry.count += 2;", "wrong-shape/rig/1", "entry.count++; this.onTimer('idle', ctx);");
-   Gate gate = new Gate();
-   try (PostriderClient client = PostriderClient.connect(cluster.getOperatorFile());
-        ShapeRun run = new ShapeRun(shape, new LoadContext(cluster.getOperatorFile(), client, 1, 1, gate), "wrong-shape/", List.of(Target.ANY), 0)) {
-     faults.forEach((mailbox, fault) -> client.replaceGroup(Selector.of(mailbox), PostriderClient.defineGroup("group-0", source.replace("entry.count++;", fault))).join());
-     run.measureLatency(new LoadPhase(200, 0, 0, 1, 10), new CpuMeter(() -> 0), new Report());
-   }
-   assertThat(gate.listViolations()).satisfiesExactly(
-      violation -> assertThat(violation).contains("group-0 on wrong-shape/rig/0"),
-      violation -> assertThat(violation).containsPattern("rig/1 is .*unexpectedExpirationCount=[1-9]"));
- }
+        @Test
+        void failsShapeWhenNestedEntryIsWrongOrUnsetTimerExpires() {
+            Shape shape = Shape.drawShape(
+                    1,
+                    Map.of(
+                            "mailboxes",
+                            "10",
+                            "entries",
+                            "2",
+                            "sources",
+                            "1",
+                            "groups",
+                            "1",
+                            "sendersPerMailbox",
+                            "1",
+                            "timers",
+                            "none",
+                            "chainLength",
+                            "0",
+                            "hottestPercent",
+                            "10"));
+            String source =
+                    new String(Groups.defineGroup("shape", Map.of()).code().content(), StandardCharsets.UTF_8);
+            Map<String, String> faults = Map.of(
+                    "wrong-shape/rig/0",
+                    "entry.count += 2;",
+                    "wrong-shape/rig/1",
+                    "entry.count++; this.onTimer('idle', ctx);");
+            Gate gate = new Gate();
+            try (PostriderClient client = PostriderClient.connect(cluster.getOperatorFile());
+                    ShapeRun run = new ShapeRun(
+                            shape,
+                            new LoadContext(cluster.getOperatorFile(), client, 1, 1, gate),
+                            "wrong-shape/",
+                            List.of(Target.ANY),
+                            0)) {
+                faults.forEach((mailbox, fault) -> client.replaceGroup(
+                                Selector.of(mailbox),
+                                PostriderClient.defineGroup("group-0", source.replace("entry.count++;", fault)))
+                        .join());
+                run.measureLatency(new LoadPhase(200, 0, 0, 1, 10), new CpuMeter(() -> 0), new Report());
+            }
+            assertThat(gate.listViolations())
+                    .satisfiesExactly(
+                            violation -> assertThat(violation).contains("group-0 on wrong-shape/rig/0"),
+                            violation -> assertThat(violation)
+                                    .containsPattern("rig/1 is .*unexpectedExpirationCount=[1-9]"));
+        }
 
- @Test
- void runsEveryHotMoveVariant() throws IOException {
+        @Test
+        void runsEveryHotMoveVariant() throws IOException {
             JsonNode result = runOnCluster(
                     "hot-move --between site-2,site-0 --hops 2 --senders 4 --backlog-seconds 1 --briefcase-mib 1");
             assertThat(result.findValues("moveCount")).map(JsonNode::asInt).containsExactly(2, 2, 2, 5);

@@ -21,7 +21,8 @@ class ShapeTest {
                 .mapToObj(seed -> Shape.drawShape(seed, Map.of()).toString().split(", "))
                 .flatMap(Arrays::stream)
                 .collect(Collectors.groupingBy(pair -> pair.split("=", 2)[0], Collectors.toSet()));
-        assertThat(valuesByDimension).hasSize(Shape.class.getRecordComponents().length)
+        assertThat(valuesByDimension)
+                .hasSize(Shape.class.getRecordComponents().length)
                 .allSatisfy((_, values) -> assertThat(values).hasSizeGreaterThan(2));
     }
 
@@ -34,12 +35,14 @@ class ShapeTest {
     @ParameterizedTest
     @EnumSource
     void drawsPayloadOfRequestedSize(Payload.Kind kind) {
-        assertThat(Payload.drawPayload(kind, 1000, new SplittableRandom(1)).encoded()).hasSizeBetween(850, 1150);
+        assertThat(Payload.drawPayload(kind, 1000, new SplittableRandom(1)).encoded())
+                .hasSizeBetween(850, 1150);
     }
 
     @Test
     void findsCapacityOfNodesThatWarmUp() {
-        Iterator<Integer> limits = IntStream.concat(IntStream.of(500, 500, 3000, 3000), IntStream.generate(() -> 9000)).iterator();
+        Iterator<Integer> limits = IntStream.concat(IntStream.of(500, 500, 3000, 3000), IntStream.generate(() -> 9000))
+                .iterator();
         int capacity = CapacitySearch.findCapacity(1000, rate -> {
             int limit = limits.next();
             return new CapacitySearch.Probe(rate <= limit, Math.min(rate, limit));
