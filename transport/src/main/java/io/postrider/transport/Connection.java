@@ -50,6 +50,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     });
     private final Cancellable handshakeTimeout;
     private final SilenceDetector silence;
+    private final LossDetector loss;
     private final TlsRecordSizer recordSizer = new TlsRecordSizer();
     private @Nullable Channel channel;
     private @Nullable SslHandler tlsHandler;
@@ -65,6 +66,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         this.loop = loop;
         handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
         silence = new SilenceDetector(loop, this::sendEmptyFrame, this::close);
+        loss = new LossDetector(
+                () -> Sockets.countRetransmissions(Objects.requireNonNull(channel)),
+                isLossy -> Sockets.tuneForLoss(Objects.requireNonNull(channel), isLossy),
+                loop.getNanoTime());
         loop.addConnection(this);
     }
 
@@ -145,6 +150,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         flushRequested = false;
         if (channel != null && !closed) {
             idleSweepCount = 0;
+            loss.recordWrite(loop.getNanoTime());
             boolean hasFragments = queueFragments();
             if (tlsHandler != null) {
                 tlsHandler.setWrapDataSize(recordSizer.chooseRecordBytes(queue.getBufferedBytes(), loop.getNanoTime()));

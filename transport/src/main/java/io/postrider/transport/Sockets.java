@@ -21,6 +21,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Creates and configures sockets, with epoll where it is available. */
 final class Sockets {
@@ -34,10 +35,21 @@ final class Sockets {
     private static final byte[] CONGESTION_CONTROL = "cubic".getBytes(StandardCharsets.US_ASCII);
     private static final int INITIAL_RECEIVE_BUFFER_BYTES = 2 << 20;
 
+    private static final int DEFAULT_RTO_MIN_MICROS = 200_000;
+
+    /** Two ticks at 250 Hz, which is the least that Linux accepts. */
+    private static final int LOSSY_RTO_MIN_MICROS = 8000;
+
+    private static final byte[] LOSSY_CONGESTION_CONTROL =
+            Arrays.copyOf("bbr".getBytes(StandardCharsets.US_ASCII), CONGESTION_CONTROL.length);
+
     // Netty has no constants for these Linux options.
     private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
             new RawUnixChannelOption("TCP_CONGESTION", 6, 13, CONGESTION_CONTROL.length);
     private static final ChannelOption<Integer> SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+    private static final ChannelOption<Integer> TCP_THIN_LINEAR_TIMEOUTS =
+            new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
+    private static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
 
     private Sockets() {}
 
@@ -61,18 +73,43 @@ final class Sockets {
      * sockets inherit it. See journal/tail-latency.md.
      */
     private static <C extends Channel> C tuneForBursts(C channel) {
+        // Linux grows the buffer to fit the low-water mark. Unlike SO_RCVBUF, this ignores rmem_max and keeps
+        // autotuning.
+        trySetOption(channel, SO_RCVLOWAT, INITIAL_RECEIVE_BUFFER_BYTES);
+        trySetOption(channel, SO_RCVLOWAT, 1);
+        // BBR paces a burst at the rate of the small messages before it.
+        trySetOption(channel, TCP_CONGESTION, ByteBuffer.wrap(CONGESTION_CONTROL));
+        return channel;
+    }
+
+    /** Returns the number of retransmitted segments, or 0 if it is unknown. */
+    static long countRetransmissions(Channel channel) {
         try {
-            // Linux grows the buffer to fit the low-water mark. Unlike SO_RCVBUF, this ignores rmem_max and keeps
-            // autotuning.
-            channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_BUFFER_BYTES);
-            channel.config().setOption(SO_RCVLOWAT, 1);
-            // BBR paces a burst at the rate of the small messages before it.
-            channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CONGESTION_CONTROL));
+            return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                    ? socket.tcpInfo().totalRetrans()
+                    : 0;
         } catch (ChannelException _) {
-            // The system refuses the option, for example through tcp_allowed_congestion_control, so its default
+            return 0;
+        }
+    }
+
+    /** Makes TCP retransmit early and keep its window despite losses, or restores the usual settings. */
+    static void tuneForLoss(Channel channel, boolean isLossy) {
+        if (channel.isOpen()) {
+            trySetOption(channel, TCP_THIN_LINEAR_TIMEOUTS, isLossy ? 1 : 0);
+            trySetOption(channel, TCP_RTO_MIN_US, isLossy ? LOSSY_RTO_MIN_MICROS : DEFAULT_RTO_MIN_MICROS);
+            trySetOption(
+                    channel, TCP_CONGESTION, ByteBuffer.wrap(isLossy ? LOSSY_CONGESTION_CONTROL : CONGESTION_CONTROL));
+        }
+    }
+
+    private static <T> void trySetOption(Channel channel, ChannelOption<T> option, T value) {
+        try {
+            channel.config().setOption(option, value);
+        } catch (ChannelException _) {
+            // The kernel lacks the option or refuses it, as through tcp_allowed_congestion_control, so its default
             // applies.
         }
-        return channel;
     }
 
     /** Keepalive probes detect a peer that has dropped the connection while this end has nothing to send. */
