@@ -381,3 +381,17 @@ With the tighter checks below, both seeds and the first 50,000 from 1,000,000 pa
 | `HandlingChecker` | Counts a refused timer as a failed attempt | Weaker: it trusted the product's error text. Each refusal now needs a heap shortage earlier in the simulation and its own completed run that set a timer. |
 | `ManualRepairs` | Recovers if a voter never finished its first recovery, instead of only in term 0 | Weaker: it also excused a voter that was stuck without a crash. It now needs term 0 or a crash with that replica. |
 | `is_operation_refusal` | Accepts an explained `unknown` during a fault or after 1.5 s | Weaker: on separate machines each recorded fault lasts until the next, so nearly any time qualified. `check_unknown_refusals` now allows a probe two such refusals below 1.5 s per fault. The six machines had none. |
+
+## The weaker checks and findings H and I after 0.4.0
+
+| Item | Resolution |
+|---|---|
+| H | Reproduced in the simulator, with two causes. A first send waited for the log entry that opens its channel, and only appends reported the full disk. A stalled leader also stepped down if one follower could write, although no quorum could then vote. Both are fixed, and a timed-out `sendMessage` reports its stall. A shard that restarts without any space still has no leader. |
+| I | After an arrival the client only locates the mailbox. The price: a move to a site fails with `MOVE_ABORTED` where a second move used to reach another machine of the site. |
+| J | No product fault: the sender's process needed 14.1 of the 16.1 s to start. |
+| `DiskFaultsTest`, `SendOutcomeChecker`, `StorageFaultTest`, `CrashMatrixTest` | Already replaced; see [test-review.md](test-review.md). |
+| `ManualRepairs` | It needs term 0 again. A replica now saves its peers' answers, so a crash during its catch-up needs no operator. |
+| `is_operation_refusal` | Removed, because refusals are logged. |
+| `scenario_heap`, the shortage | `CreationShortageTest` checks the bound of one second, with a shortage that cannot end by itself. |
+| `HandlingChecker` | Unchanged. The first version rejected a documented failure, and the present one needs independent evidence for each refusal. |
+| `DiskFaultsTest`, blocked batches | With larger state records the disks had enough spare segments, so one never refused a write. They now refuse overwrites too. The assertions are unchanged. |

@@ -31,6 +31,8 @@ those. It tolerates one member with lost data at a time.
 | Commit during a membership change | Nothing commits until the quorum has the membership entry | See below |
 | What a learner receives | No entry of a term before one is committed | It could hold the only newest log and refuse the vote that the holder of its uncommitted promotion needs |
 | A trusted disk | Answers of peers that have been silent for 3 s are dropped | The replica waits for the uncommitted tail of a lost leader |
+| A process restart during the catch-up | The required position is saved with the adopted term, and stays valid with the watermark | The replica waits for a machine that had answered and is now lost |
+| A copy of the directory | See [copied-directories.md](copied-directories.md) | Two processes vote as one node |
 | Forced recovery | It starts a new epoch. Messages of other epochs are dropped, and their replicas are reset. | A returning replica has applied entries that the survivor has overwritten |
 
 The same query spreads committed memberships. It creates the replica on a new member and deletes it on a removed one,
