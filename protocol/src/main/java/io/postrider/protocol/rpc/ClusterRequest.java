@@ -55,9 +55,9 @@ public sealed interface ClusterRequest extends Request {
     @Tag(76)
     record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
 
-    /** Answered with {@code Done} once the follower is ready to lead the addressed shard, whose commits are {@code delayMs} late. */
+    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. It carries the delay of its commits. */
     @Tag(77)
-    record OfferLeadership(long planVersion, int delayMs) implements ClusterRequest {}
+    record OfferLeadership(long planVersion, int sustainedDelayMs, int highDelayMs) implements ClusterRequest {}
 
     /**
      * Announces the sender's address and cluster, and is answered with {@code Discovered}.

@@ -103,15 +103,14 @@ final class LeadershipTransfer {
         if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
             offerLeadership(
                     loop.getAgent().getAddresses().resolveNode(target.node()),
-                    new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs()));
+                    new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs(), ownDelay.highMs()));
         }
     }
 
-    /** The limit is half of that at which a leader resigns, so that leadership does not oscillate. */
     private boolean isUnfit(Follower target, Delay ownDelay) {
-        long toleratedMs = 2L * ownDelay.highMs();
-        return target.delay().sustainedMs() > Math.max(SlowLeaderCheck.MIN_DELAY_MS / 2, toleratedMs)
-                || (backoff.getDelayMs() > 0 && target.delay().highMs() > Math.max(MIN_PAUSE_MS, toleratedMs));
+        return SlowLeaderCheck.isTooSlowToLead(target.delay(), ownDelay.highMs())
+                || (backoff.getDelayMs() > 0
+                        && target.delay().highMs() > Math.max(MIN_PAUSE_MS, 2L * ownDelay.highMs()));
     }
 
     private boolean isTargetWarm() {

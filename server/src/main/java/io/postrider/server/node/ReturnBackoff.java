@@ -1,6 +1,7 @@
 package io.postrider.server.node;
 
 import io.postrider.protocol.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** Counts how often a shard's preferred node has recently lost the leadership. Every replica counts, since any may succeed it. */
 final class ReturnBackoff {
@@ -10,14 +11,24 @@ final class ReturnBackoff {
     /** Each such period as the leader cancels one failure. */
     private static final int STABLE_PERIOD_MS = 60_000;
 
+    private static final int RESIGNATION_TIMEOUT_MS = 5000;
+
+    private final EventLoop loop;
     private final Stopwatch leadershipAge;
 
+    private @Nullable Stopwatch slowLeaderAge;
     private long preferredId;
     private long failureCount;
     private boolean isPreferredLeading;
 
     ReturnBackoff(EventLoop loop) {
+        this.loop = loop;
         leadershipAge = new Stopwatch(loop);
+    }
+
+    /** A leader that resigns now is not trusted even once, because its successor needs some seconds to measure its delay. */
+    void observeSlowLeader() {
+        slowLeaderAge = new Stopwatch(loop);
     }
 
     void observeLeader(long leaderId, long currentPreferredId) {
@@ -29,8 +40,11 @@ final class ReturnBackoff {
         if (leaderId == preferredId && !isPreferredLeading) {
             leadershipAge.restart();
         } else if (leaderId != preferredId && isPreferredLeading) {
+            boolean wasSlow = slowLeaderAge != null && slowLeaderAge.getElapsedMs() < RESIGNATION_TIMEOUT_MS;
             failureCount = Math.clamp(
-                    failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS, 1, MAX_FAILURE_COUNT);
+                    failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS,
+                    wasSlow ? 2 : 1,
+                    MAX_FAILURE_COUNT);
         }
         isPreferredLeading = leaderId == preferredId;
     }

@@ -33,6 +33,7 @@ final class ShardSupervisor {
     private static final int MAX_SKIPPED_CHECK_COUNT = 10;
     private static final int MAX_POSTPONED_OFFER_COUNT = 50;
     private static final int PLAN_QUERY_INTERVAL_MS = 5000;
+    private static final int MIN_ISOLATION_MS = 80;
     private static final int PEER_TIMEOUT_MS = 2000;
     private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
 
@@ -152,17 +153,20 @@ final class ShardSupervisor {
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
         switch (request) {
-            case ClusterRequest.Ping _ when shard.isLeader() -> responder.accept(Response.DONE);
+            case ClusterRequest.Ping _ when shard.isLeader() -> answerPing(responder);
             case ClusterRequest.Ping _ -> {
                 // Callers ping followers when the leader does not respond.
                 replica.probeLeader();
                 responder.accept(shard.createRedirect());
             }
-            case ClusterRequest.EstimateCommitLatency _ -> slowLeaderCheck.estimateCommitLatency(responder);
+            case ClusterRequest.EstimateCommitLatency _ -> {
+                returnBackoff.observeSlowLeader();
+                slowLeaderCheck.estimateCommitLatency(responder);
+            }
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.OfferLeadership offer
-            when acceptsLeadership(offer.planVersion()) -> {
-                slowLeaderCheck.recordSubstituteDelay(offer.delayMs());
+            when acceptsLeadership(offer) -> {
+                slowLeaderCheck.recordSubstituteDelay(offer.sustainedDelayMs());
                 answerOffer(responder);
             }
             case ClusterRequest.RecoverReplica recovery
@@ -179,6 +183,17 @@ final class ShardSupervisor {
         }
     }
 
+    /** A leader that is cut off from its followers must not keep its callers from looking for a successor. */
+    private void answerPing(Consumer<Response> responder) {
+        if (replica.getPendingBytes() > 0
+                && replica.getStatus().followers().stream()
+                        .allMatch(follower -> follower.silenceMs() >= MIN_ISOLATION_MS)) {
+            replica.confirmLeadership(() -> responder.accept(Response.DONE));
+        } else {
+            responder.accept(Response.DONE);
+        }
+    }
+
     /** A loop that replays other shards would answer too slowly to keep the leadership. Moves must not wait for ever, though. */
     private void answerOffer(Consumer<Response> responder) {
         if (postponedOfferCount < MAX_POSTPONED_OFFER_COUNT && loop.getHost().hasApplyBacklog()) {
@@ -189,10 +204,12 @@ final class ShardSupervisor {
         }
     }
 
-    private boolean acceptsLeadership(long planVersion) {
+    private boolean acceptsLeadership(ClusterRequest.OfferLeadership offer) {
         return !loop.isStopping()
+                && !SlowLeaderCheck.isTooSlowToLead(
+                        loop.getHost().getDelayMonitor().getDelay(), offer.highDelayMs())
                 && (plan == null
-                        || plan.version() <= planVersion
+                        || plan.version() <= offer.planVersion()
                         || plan.getDesiredLeaderId() == agent.getConfig().node().id());
     }
 

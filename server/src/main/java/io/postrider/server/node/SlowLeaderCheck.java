@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * See journal/slow-leaders.md.
  */
 final class SlowLeaderCheck {
-    static final int MIN_DELAY_MS = 40;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderCheck.class);
+    private static final int MIN_DELAY_MS = 40;
     private static final int MIN_GAIN_FACTOR = 4;
     private static final int QUERY_TIMEOUT_MS = 5000;
     private static final int PING_TIMEOUT_MS = 1000;
@@ -48,19 +48,23 @@ final class SlowLeaderCheck {
     /** Returns the delay of the leader itself or of its fastest voter, whichever is longer. */
     static Delay getCommitDelay(NodeLoop loop, ReplicaStatus status) {
         Delay local = loop.getHost().getDelayMonitor().getDelay();
-        Delay fastest = null;
-        for (Follower follower : status.followers()) {
-            if (follower.isVoter()
-                    && follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS
-                    && (fastest == null || follower.delay().sustainedMs() < fastest.sustainedMs())) {
-                fastest = follower.delay();
-            }
-        }
-        return fastest == null
-                ? local
-                : new Delay(
-                        Math.max(local.sustainedMs(), fastest.sustainedMs()),
-                        Math.max(local.highMs(), fastest.highMs()));
+        List<Delay> delays = status.followers().stream()
+                .filter(follower ->
+                        follower.isVoter() && follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS)
+                .map(Follower::delay)
+                .toList();
+        return new Delay(
+                Math.max(
+                        local.sustainedMs(),
+                        delays.stream().mapToInt(Delay::sustainedMs).min().orElse(0)),
+                Math.max(
+                        local.highMs(),
+                        delays.stream().mapToInt(Delay::highMs).min().orElse(0)));
+    }
+
+    /** The limit is half of that at which a leader resigns, so that leadership does not oscillate. */
+    static boolean isTooSlowToLead(Delay candidate, int leaderHighMs) {
+        return candidate.sustainedMs() > Math.max(MIN_DELAY_MS, (long) MIN_GAIN_FACTOR * leaderHighMs) / 2;
     }
 
     /** A delay that another leader has had too comes from the shard's load, and is no reason to resign again. */

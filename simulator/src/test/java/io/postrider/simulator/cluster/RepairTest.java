@@ -14,6 +14,7 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -70,6 +71,48 @@ class RepairTest {
         assertThat(fixture.waitUntilSettled().nodes()).allMatch(node -> node.isUp() && node.mailboxCount() == 1);
         fixture.assertThreeReplicasPerShard();
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void secondMachineIsLostEightSecondsAfterTheFirst() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        fixture.runFor(30_000);
+
+        fixture.getMachine(3).destroy();
+        fixture.runFor(8000);
+        fixture.getMachine(4).cutPower();
+        fixture.assertMessagesRetained();
+
+        fixture.waitUntilSettled();
+        fixture.getMachine(4).start();
+        assertThat(fixture.measureSimulatedMs(() -> fixture.await(
+                        fixture.getOperator().moveMailbox(Selector.of("machine-0"), Target.ofMachine("machine-4")))))
+                .as("a move to the replaced node")
+                .isLessThan(3000);
+    }
+
+    @Test
+    void machinesThatStartAtDifferentTimesAreNotReplaced() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        fixture.assertThreeReplicasPerShard();
+        Supplier<List<Long>> listVersions = () -> fixture.cluster.groupReplicasByShard().keySet().stream()
+                .map(shardId -> fixture.cluster
+                        .findLeader(shardId)
+                        .getReplica()
+                        .getMembership()
+                        .version())
+                .toList();
+        List<Long> initialVersions = listVersions.get();
+
+        fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+        for (SimulatedMachine machine : fixture.cluster.getMachines()) {
+            machine.start();
+            fixture.runFor(6000);
+        }
+
+        fixture.waitUntilSettled();
+        assertThat(listVersions.get()).isEqualTo(initialVersions);
     }
 
     @Test

@@ -1,0 +1,119 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.model.Limits;
+import io.postrider.server.node.NodeSettings;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Latency and leadership, in simulated time, while the machine of a busy mailbox fails, slows down or keeps failing. */
+class FailoverTest {
+    private static final long NORMAL_LATENCY_MS = 100;
+
+    private final Scenario scenario = new Scenario(
+            Long.getLong("failover.seed", 1),
+            new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 14));
+    private final SimulatedMachine machine = scenario.getMachine(0);
+    private final int shardId = scenario.createMailbox("rig", machine, "check").shardId;
+    private final LatencyProbe probe = new LatencyProbe(scenario, scenario.openStream("rig"));
+
+    private boolean isFaultActive = true;
+
+    @BeforeEach
+    void warmUp() {
+        scenario.scheduler.runFor(3000);
+    }
+
+    @AfterEach
+    void checkReturnOfLeadership() {
+        isFaultActive = false;
+        scenario.cluster.getNetwork().getHosts().forEach(host -> host.setAddedDiskLatencyMs(0));
+        scenario.cluster.removeFaults();
+        scenario.waitUntilSettled();
+        assertThat(scenario.getLeaderMachine(shardId)).isSameAs(machine);
+        scenario.finishAndCheck();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kill, 100", "freeze, 500", "power loss, 500", "isolation, 500", "isolation from nodes, 500"})
+    void acknowledgementsResumeAfterFailure(String fault, long limitMs) {
+        switch (fault) {
+            case "kill" -> machine.kill();
+            case "freeze" -> machine.pause();
+            case "power loss" -> machine.cutPower();
+            case "isolation" -> scenario.cluster.getNetwork().isolateHost(machine.getHost());
+            default -> delayNodeTraffic(5000, true);
+        }
+        assertThat(probe.measureMaxLatencyMs(3000)).isLessThanOrEqualTo(limitMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "processor", "network"})
+    void slowLeaderResignsUntilItRecovers(String resource) {
+        switch (resource) {
+            case "disk" -> machine.getHost().setAddedDiskLatencyMs(2000);
+            case "processor" -> pauseRepeatedly(90, 10);
+            default -> delayNodeTraffic(100, true);
+        }
+        scenario.scheduler.runFor(5000);
+        long term = getTerm();
+        assertThat(scenario.getLeaderMachine(shardId)).isNotSameAs(machine);
+        assertThat(probe.measureMaxLatencyMs(20_000)).isLessThanOrEqualTo(NORMAL_LATENCY_MS);
+        assertThat(getTerm()).isEqualTo(term);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"collection pauses", "all disks slow", "all links slow"})
+    void leaderStaysIfAnotherWouldBeNoBetter(String condition) {
+        long term = getTerm();
+        switch (condition) {
+            case "collection pauses" -> pauseRepeatedly(280, 2500);
+            case "all disks slow" ->
+                scenario.cluster.getMachines().forEach(slow -> slow.getHost().setAddedDiskLatencyMs(150));
+            default -> delayNodeTraffic(60, false);
+        }
+        scenario.scheduler.runFor(20_000);
+        assertThat(getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void machineThatKeepsFailingDoesNotLeadAgain() {
+        pauseRepeatedly(1000, 3000);
+        scenario.scheduler.runFor(6000);
+        long term = getTerm();
+        assertThat(probe.measureMaxLatencyMs(30_000)).isLessThanOrEqualTo(NORMAL_LATENCY_MS);
+        assertThat(getTerm()).isEqualTo(term);
+    }
+
+    private long getTerm() {
+        return scenario.cluster.findLeader(shardId).getLeaderTerm();
+    }
+
+    private void pauseRepeatedly(long pauseMs, long runMs) {
+        if (isFaultActive) {
+            machine.pause();
+            scenario.scheduler.scheduleMs(pauseMs, machine::resume);
+            scenario.scheduler.scheduleMs(pauseMs + runMs, () -> pauseRepeatedly(pauseMs, runMs));
+        }
+    }
+
+    private void delayNodeTraffic(long delayMs, boolean affectsOnlyMachine) {
+        long nodeId = machine.getNodes().getFirst().getInfo().id();
+        scenario.cluster.getNetwork().addFilter((source, destination, _, _, delivery) -> {
+            List<Long> nodeIds = List.of(source.getNodeId(), destination.getNodeId());
+            if (!isFaultActive || nodeIds.contains(0L) || (affectsOnlyMachine && !nodeIds.contains(nodeId))) {
+                return true;
+            }
+            scenario.scheduler.scheduleMs(delayMs, delivery);
+            return false;
+        });
+    }
+}
