@@ -4,6 +4,7 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
@@ -12,9 +13,10 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.value.Values;
-import java.lang.reflect.Proxy;
+import io.postrider.transport.ClusterFile;
+import io.postrider.transport.Transport;
+import io.postrider.transport.TransportLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -25,19 +27,11 @@ import java.util.concurrent.TimeUnit;
 public final class Fixtures {
     public static final NodeInfo NODE = new NodeInfo(1, "127.0.0.1", 1, 1, "region-0", "site-0", "machine-0");
     public static final long ACCEPTED_AT_MS = 1_800_000_000_000L;
-    /** Runs callbacks on the thread that completes the work. The runtime calls no other method of a loop. */
-    public static final EventLoop LOOP = (EventLoop) Proxy.newProxyInstance(
-            Fixtures.class.getClassLoader(), new Class<?>[] {EventLoop.class}, (proxy, method, arguments) -> {
-                ((Runnable) arguments[0]).run();
-                return null;
-            });
-
+    public static final TransportLoop LOOP = Transport.openClient(
+                    ClusterFile.generate(List.of(), Limits.DEFAULT, false, FailureDomain.MACHINE), 1)
+            .getLoop(0);
     public static final ScriptRuntime RUNTIME = new ScriptRuntime(Limits.DEFAULT);
     public static final HandlerEngine ENGINE = RUNTIME.createHandlerEngine(LOOP, NODE);
-
-    static {
-        RUNTIME.startWarmUp(NODE);
-    }
 
     private Fixtures() {}
 
@@ -82,14 +76,14 @@ public final class Fixtures {
 
     public static void runBatch(HandlerWorker worker, WorkBatch batch) {
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        worker.submit(batch, () -> completion.complete(null));
+        LOOP.execute(() -> worker.submit(batch, () -> completion.complete(null)));
         completion.orTimeout(2, TimeUnit.MINUTES).join();
     }
 
     /** Returns the refusal, or null. */
     public static String prepare(GroupDefinition definition, Slice sampleRecords) {
         CompletableFuture<String> refusal = new CompletableFuture<>();
-        ENGINE.prepare(definition, sampleRecords, refusal::complete);
+        LOOP.execute(() -> ENGINE.prepare(definition, sampleRecords, refusal::complete));
         return refusal.orTimeout(2, TimeUnit.MINUTES).join();
     }
 }

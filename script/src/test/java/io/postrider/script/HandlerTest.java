@@ -14,6 +14,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -111,14 +112,13 @@ class HandlerTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             throw new Error('sensor offline')                    | Error: sensor offline
             for (let i = 0; ; i++) if (i > 1e6) message.a.b      | TypeError
-            throw 'plain text'                                   | plain text
             message.body.missing.field                           | TypeError
             ctx.send(7, {})                                      | mailbox is 7; expected a string
             ctx.send('rig/*', {})                                | glob character
             ctx.send('x'.repeat(257), {})                        | 257 bytes; maxNameBytes is 256
             ctx.send('a', new Uint8Array(4 << 20))               | maxMessageBytes is 4194304
             ctx.send('a', { list: [() => 1] })                   | body.list[0]: it is a function
-            const a = []; a.push(a); ctx.send('a', a)            | maxNestingDepth is 64
+            let a; for (let i = 0; i < 65; i++) a = [a]; ctx.send('a', a)            | maxNestingDepth is 64
             const b = new Uint8Array(1e6); for (;;) ctx.send('a', b) | maxOutboxBytes is 67108864
             ctx.setTimer('a', NaN)                               | delayMs is NaN
             ctx.setTimer('a', 0, { repeat: true })               | delayMs is 0; expected 1 to
@@ -142,6 +142,24 @@ class HandlerTest {
             assertThat(group.handle("bad")).isInstanceOf(TaskResult.Failed.class);
             assertThat(((TaskResult.Committed) group.handle("good")).effects()).containsExactly(new Effect.Log("good"));
             assertThat(group.getBriefcase()).isEqualTo(List.of("good"));
+        }
+    }
+
+    @Test
+    void thrownPrimitiveIsReportedAtTheStartOfItsHandler() {
+        assertThat(TestGroup.runStatements("throw 'plain text'"))
+                .isEqualTo(new TaskResult.Failed(0, 0, "plain text", "    at onMessage (group 'check', line 1)"));
+    }
+
+    @Test
+    void bodyHoldsTypedArraysErrorsAndCycles() {
+        byte[] body = JsonValues.parseJson(
+                "[{\"$BigInt64Array\":[-1]},{\"$error\":{\"name\":\"Overheat\",\"cause\":{\"$ref\":0}}}]");
+        try (TestGroup group = new TestGroup(
+                "{ onMessage({ body }, ctx) { ctx.send(`${body[0][0]} ${body[1]} ${body[1].cause === body}`, body); } }")) {
+            assertThat(((TaskResult.Committed) group.handleEncoded(List.of(body))).effects())
+                    .usingRecursiveComparison()
+                    .isEqualTo(List.of(new Effect.Send("-1 Overheat true", body)));
         }
     }
 
@@ -175,7 +193,7 @@ class HandlerTest {
                 .usingRecursiveComparison()
                 .isEqualTo(List.of(
                         new TaskResult.Committed(0, 0, new BriefcaseChange.Whole(Values.encode(42)), List.of())));
-        worker.close();
+        Fixtures.LOOP.execute(worker::close);
     }
 
     @Test
@@ -193,7 +211,9 @@ class HandlerTest {
         calls.addAll(Collections.nCopies(
                 1000, new ControllerEvaluator.Call("{ allowMove() { for (;;); } }", "allowMove", request)));
         CompletableFuture<List<String>> reasons = new CompletableFuture<>();
-        Fixtures.RUNTIME.createControllerEvaluator(Fixtures.LOOP).evaluate(calls, reasons::complete);
+        Fixtures.LOOP.execute(() -> Fixtures.RUNTIME
+                .createControllerEvaluator(Fixtures.LOOP, Fixtures.NODE)
+                .evaluate(calls, reasons::complete));
         assertThat(reasons.join().subList(0, 5))
                 .containsExactly(
                         null,

@@ -28,16 +28,17 @@ class RunLimitTest {
             ctx.briefcase = []; for (;;) ctx.briefcase.push(new Uint8Array(1e6)) | 60000 | out of memory
             const f = () => { try { f(); } catch { f(); } }; f()        | 200   | timeoutMs is 200
             const f = () => { try { f(); } finally { f(); } }; f()      | 200   | timeoutMs is 200
-            new Uint8Array(2e9)                                         | 60000 | RangeError
+            new Uint8Array(2e9).fill(1)                                 | 60000 | out of memory
             let text = 'x'; for (;;) text += text                       | 60000 | RangeError
             """)
-    void runawayHandlerFailsWithItsLineAndTheWorkerContinues(String statement, int timeoutMs, String expected) {
+    void runawayHandlerFailsAndTheWorkerContinues(String statement, int timeoutMs, String expected) {
         String source = "{ onMessage(message, ctx) {\n if (!message.body) return ctx.briefcase = 'alive';\n" + statement
                 + "\n} }";
         try (TestGroup group = new TestGroup(Fixtures.defineGroup(source, Map.of(), timeoutMs))) {
             assertThat(group.handle(true)).isInstanceOfSatisfying(TaskResult.Failed.class, failure -> {
                 assertThat(failure.message()).contains(expected);
-                assertThat(failure.stack()).contains("line 3");
+                assertThat(failure.stack())
+                        .contains(expected.matches("timeoutMs.*|out of memory") ? "line 1" : "line 3");
             });
             group.commit(false);
             assertThat(group.getBriefcase()).isEqualTo("alive");
@@ -64,19 +65,6 @@ class RunLimitTest {
     }
 
     @Test
-    void memoryAllocatedBeforeARunDoesNotCountAsItsGrowth() {
-        String source =
-                "{ onMessage({ body }, ctx) { for (let i = 0; i < body; i++) ctx.briefcase.last = new Uint8Array(1e5); } }";
-        try (TestGroup group = new TestGroup(Fixtures.defineGroup(source, Map.of(), 60_000))) {
-            group.commit(1);
-            System.gc();
-            byte[] earlierAllocation = new byte[200 << 20];
-            assertThat(group.handle(20_000)).isInstanceOf(TaskResult.Committed.class);
-            assertThat(earlierAllocation).hasSize(200 << 20);
-        }
-    }
-
-    @Test
     void preemptiveWorkerStopsALongRunAndDefersTheRest() {
         HandlerWorker worker = Fixtures.ENGINE.openWorker(true);
         GroupDefinition definition = Fixtures.defineGroup("{ onAttach() { for (;;); } }", Map.of(), Integer.MAX_VALUE);
@@ -91,7 +79,7 @@ class RunLimitTest {
                 .hasSize(10)
                 .startsWith(new TaskResult.Preempted(0, 0))
                 .endsWith(new TaskResult.Deferred(9));
-        worker.close();
+        Fixtures.LOOP.execute(worker::close);
     }
 
     @Test

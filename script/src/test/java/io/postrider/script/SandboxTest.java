@@ -139,12 +139,12 @@ class SandboxTest {
             onMessage() { let 1; }                             | line 2: SyntaxError
             async onMessage() {}                               | line 2: function 'onMessage' is async
             onMessage() { import('a'); }                       | line 2: 'import' is not available
-            *onMessage() {}                                    | line 2: handler 'onMessage' is a generator
-            onMesage() {}                                      | line 2: unknown handler 'onMesage'
-            createBriefCase() {}                               | line 2: unknown handler 'createBriefCase'
+            *onMessage() {}                                    | handler 'onMessage' is a generator
+            onMesage() {}                                      | at onMesage (group 'check', line 2)
+            createBriefCase() {}                               | unknown handler 'createBriefCase'
             onMessage: 5                                       | handler 'onMessage' is 5
-            next: (() => { let n = 0; return () => n++; })()   | definition.next is a closure
-            next: ((n) => () => n++)(0)                        | definition.next is a closure
+            next: (() => { let n = 0; return () => n++; })()   | a member is a closure
+            next: ((n) => () => n++)(0)                        | a member is a closure
             ids: [1, 2].values()                               | definition.ids is an instance of
             limit: null.value                                  | TypeError
             }); ({                                             | must be one object expression

@@ -6,6 +6,7 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -79,6 +80,19 @@ public final class TestGroup implements AutoCloseable {
         loaded = false;
     }
 
+    public void replaceBriefcase(BriefcaseChange briefcase) {
+        committed = briefcase;
+        simulateMove();
+    }
+
+    public long getStoredByteCount() {
+        return Briefcase.measureChange(committed);
+    }
+
+    public byte[] encodeBriefcase() {
+        return Values.encodeBriefcase(committed);
+    }
+
     public Object getBriefcase() {
         return Values.decode(Values.encodeBriefcase(committed));
     }
@@ -91,7 +105,7 @@ public final class TestGroup implements AutoCloseable {
 
     @Override
     public void close() {
-        worker.close();
+        Fixtures.LOOP.execute(worker::close);
     }
 
     private TaskResult runBatch(WorkBatch batch) {
@@ -112,7 +126,11 @@ public final class TestGroup implements AutoCloseable {
         if (change instanceof BriefcaseChange.Patch patch && !patch.reset()) {
             List<BriefcaseChange.KeyChange> keys = new ArrayList<>(((BriefcaseChange.Patch) committed).keys());
             keys.addAll(patch.keys());
-            committed = new BriefcaseChange.Patch(true, keys);
+            committed = new BriefcaseChange.Patch(
+                    true,
+                    Values.collectFields(new BriefcaseChange.Patch(true, keys)).entrySet().stream()
+                            .map(field -> new BriefcaseChange.KeyChange(field.getKey(), field.getValue()))
+                            .toList());
         } else {
             committed = change;
         }

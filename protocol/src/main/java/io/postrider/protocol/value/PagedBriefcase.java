@@ -7,9 +7,11 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The stored form of a large JavaScript briefcase: a patch whose keys are decimal page ids. An object that is large, or
@@ -26,12 +28,17 @@ import java.util.Map;
  * </ol>
  */
 public final class PagedBriefcase {
+    private static final Pattern INTEGER = Pattern.compile("0|[1-9]\\d{0,9}");
+    private static final long MAX_ARRAY_LENGTH = 0xffffffffL;
+
     private final Map<String, byte[]> pages;
     private final ByteWriter output = new ByteWriter();
     private final ValueReader reader = new ValueReader();
     private final Map<Integer, Integer> positionsByPageId = new HashMap<>();
     /** The ranges that remain to be copied. A chain of references can be longer than the stack allows. */
     private final ArrayDeque<Slice> pendingRanges = new ArrayDeque<>();
+
+    private record Property(String key, long rank, Slice value) {}
 
     private record Page(int nextId, int entryCount, Slice header, Slice entries) {}
 
@@ -129,21 +136,30 @@ public final class PagedBriefcase {
 
     private void writeProperties(int tag, List<Page> chain) {
         ByteWriter keyBlock = new ByteWriter();
-        List<Slice> values = new ArrayList<>();
+        List<Property> properties = new ArrayList<>();
         for (Page page : chain) {
             for (reader.reset(page.entries); reader.hasRemaining(); ) {
-                int keyStart = reader.getPosition();
-                reader.skipHeader();
+                String key = reader.readString();
                 int valueStart = reader.getPosition();
-                keyBlock.writeRaw(reader.getArray(), keyStart, valueStart - keyStart);
+
                 for (long remainingCount = 1; remainingCount > 0; remainingCount--) {
                     remainingCount += reader.skipHeader();
                 }
-                values.add(new Slice(reader.getArray(), valueStart, reader.getPosition() - valueStart));
+                properties.add(new Property(
+                        key,
+                        rankKey(key),
+                        new Slice(reader.getArray(), valueStart, reader.getPosition() - valueStart)));
             }
         }
+        properties.sort(Comparator.comparingLong(Property::rank));
+        properties.forEach(property -> new ValueWriter(keyBlock).writeString(property.key));
         output.writeByte(tag);
         output.writeSlice(keyBlock.toSlice());
-        values.reversed().forEach(pendingRanges::push);
+        properties.reversed().forEach(property -> pendingRanges.push(property.value));
+    }
+
+    /** JavaScript lists array indexes first, ascending, and then the other keys in insertion order. */
+    private static long rankKey(String key) {
+        return INTEGER.matcher(key).matches() ? Math.min(Long.parseLong(key), MAX_ARRAY_LENGTH) : MAX_ARRAY_LENGTH;
     }
 }

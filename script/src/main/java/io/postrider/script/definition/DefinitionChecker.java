@@ -53,8 +53,7 @@ public final class DefinitionChecker {
         List<ParseTree> statements = source.tree().sourceElements;
         if (statements.size() != 1
                 || !(statements.getFirst() instanceof ExpressionStatementTree statement)
-                || !(statement.expression instanceof ParenExpressionTree parentheses)
-                || !(parentheses.expression instanceof ObjectLiteralExpressionTree)) {
+                || !isObjectLiteral(statement.expression)) {
             throw sourceMap.createError(1, "the source text must be one object expression");
         }
         checkSynchronous(source, sourceMap);
@@ -174,5 +173,11 @@ public final class DefinitionChecker {
 
     private static IllegalArgumentException createError(SourceMap sourceMap, ParseTree tree, String problem) {
         return sourceMap.createError(tree.location.start.line + 1, problem);
+    }
+
+    private static boolean isObjectLiteral(ParseTree tree) {
+        return tree instanceof ParenExpressionTree parentheses
+                ? isObjectLiteral(parentheses.expression)
+                : tree instanceof ObjectLiteralExpressionTree;
     }
 }

@@ -4,7 +4,6 @@ import com.oracle.truffle.api.RootCallTarget;
 import com.oracle.truffle.api.source.Source;
 import com.oracle.truffle.api.source.SourceSection;
 import com.oracle.truffle.api.strings.TruffleString;
-import com.oracle.truffle.js.runtime.JSContext;
 import com.oracle.truffle.js.runtime.JSRealm;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
@@ -17,7 +16,6 @@ final class DefinitionSource {
 
     private final DefinitionKind kind;
     private final Source source;
-    private @Nullable MessageDispatcher dispatcher;
 
     /** Throws {@link IllegalArgumentException} if {@link SyntaxChecker} refuses {@code text}. */
     DefinitionSource(DefinitionKind kind, String text, SourceMap sourceMap) {
@@ -36,13 +34,6 @@ final class DefinitionSource {
         String stripped = text.replace("\r\n", "\n").stripTrailing();
         return stripped.substring(
                 stripped.startsWith("\uFEFF") ? 1 : 0, stripped.length() - (stripped.endsWith(";") ? 1 : 0));
-    }
-
-    synchronized MessageDispatcher getDispatcher(JSContext language) {
-        if (dispatcher == null) {
-            dispatcher = new MessageDispatcher(language);
-        }
-        return dispatcher;
     }
 
     /** Evaluates the definition in {@code realm} and checks its members. */

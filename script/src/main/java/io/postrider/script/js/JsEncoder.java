@@ -165,15 +165,8 @@ final class JsEncoder {
         if (mode == Mode.BRIEFCASE && writeReference(object, depth)) {
             return;
         }
-        if (object instanceof ContextObject) {
-            throw new InvalidValueException("it is ctx, which is valid only during its run");
-        }
-        if (object instanceof JSProxyObject proxy) {
-            if (!LargeBriefcase.isView(proxy)) {
-                throw createTypeError(proxy);
-            }
-            writeDictionary(proxy, depth);
-            return;
+        if (object instanceof JSProxyObject) {
+            throw createTypeError(object);
         }
         ObjectLayout layout = getLayout(object);
         Object prototype = layout.prototypeGetter().get(object);

@@ -24,7 +24,7 @@ final class JsValues {
     private JsValues() {}
 
     static boolean isPlainObject(JSRealm realm, Object value) {
-        if (!(value instanceof JSOrdinaryObject object) || object instanceof ContextObject) {
+        if (!(value instanceof JSOrdinaryObject object)) {
             return false;
         }
         Object prototype = object.getPrototypeOf();

@@ -12,9 +12,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one {@link WorkBatch} within its time slices. */
+/** Runs the Java tasks of one {@link WorkBatch} within its time slices. */
 final class BatchJob implements Job {
     private static final int TASK_TICKS = 2;
     private static final int BATCH_TICKS = 7;
@@ -23,6 +24,7 @@ final class BatchJob implements Job {
 
     private final WorkBatch batch;
     private final NodeInfo location;
+    private final IntPredicate isOwnSlot;
     private final Runnable onComplete;
     private final Int2ObjectOpenHashMap<LoadFailure> loadFailures = new Int2ObjectOpenHashMap<>(0);
     private int taskIndex;
@@ -33,7 +35,8 @@ final class BatchJob implements Job {
 
     private record LoadFailure(Throwable cause, GroupDefinition definition) {}
 
-    BatchJob(WorkBatch batch, NodeInfo location, Runnable onComplete) {
+    BatchJob(WorkBatch batch, NodeInfo location, IntPredicate isOwnSlot, Runnable onComplete) {
+        this.isOwnSlot = isOwnSlot;
         this.batch = batch;
         this.location = location;
         this.onComplete = onComplete;
@@ -49,27 +52,35 @@ final class BatchJob implements Job {
         loadGroups(workspace);
         Watchdog watchdog = workspace.getWatchdog();
         int startTick = watchdog.getTickCount();
+        boolean hasStartedTask = false;
         for (; taskIndex < batch.getTaskCount(); taskIndex++) {
             if (taskIndex % PREFETCH_TASK_COUNT == 0) {
                 prefetchGroups(workspace);
             }
-            startTask(
-                    workspace,
-                    batch.getTask(taskIndex),
-                    taskIndex > 0 && watchdog.getTickCount() - startTick >= Math.max(BATCH_TICKS, 3 * getTaskTicks()));
+            if (isOwnSlot.test(batch.getTask(taskIndex).slot)) {
+                startTask(
+                        workspace,
+                        batch.getTask(taskIndex),
+                        hasStartedTask
+                                && watchdog.getTickCount() - startTick >= Math.max(BATCH_TICKS, 3 * getTaskTicks()));
+                hasStartedTask = true;
+            }
         }
         batch.runTimeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     }
 
-    /** The thread's slots are lost. The results of earlier tasks stay valid, and later ones are preempted. */
+    /** The thread's slots are lost. The results of earlier tasks stay valid, and later ones are evicted. */
     @Override
     public void recordAbort(Throwable cause) {
         for (int index = taskIndex; index < batch.getTaskCount(); index++) {
+            if (!isOwnSlot.test(batch.getTask(index).slot)) {
+                continue;
+            }
             boolean wasRunning = loadingSlot < 0 ? index == taskIndex : batch.getTask(index).slot == loadingSlot;
             String stack = (wasRunning && runningGroup != null)
                     ? runningGroup.formatEntryFrame(batch.getTask(index).handler)
                     : "";
-            batch.results.add(wasRunning ? createFailure(index, cause, stack) : new TaskResult.Preempted(index, 0));
+            batch.results.add(wasRunning ? createFailure(index, cause, stack) : new TaskResult.Evicted(index));
         }
     }
 
@@ -86,6 +97,9 @@ final class BatchJob implements Job {
         // A definition that times out while it is evaluated must not do so once per slot.
         Map<GroupDefinition, LoadFailure> failuresByDefinition = new HashMap<>();
         for (WorkBatch.Load load : batch.loads) {
+            if (!isOwnSlot.test(load.slot())) {
+                continue;
+            }
             loadingSlot = load.slot();
             LoadFailure failure = failuresByDefinition.isEmpty() ? null : failuresByDefinition.get(load.definition());
             try {
@@ -128,7 +142,7 @@ final class BatchJob implements Job {
             LoadFailure failure = loadFailures.get(task.slot);
             batch.results.add(
                     failure == null
-                            ? new TaskResult.Preempted(taskIndex, 0)
+                            ? new TaskResult.Evicted(taskIndex)
                             : createFailure(
                                     taskIndex,
                                     failure.cause,

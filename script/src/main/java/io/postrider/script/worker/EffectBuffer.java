@@ -34,7 +34,7 @@ public final class EffectBuffer {
     private int runStartIndex;
     private boolean needsCommit;
 
-    EffectBuffer(Limits limits) {
+    public EffectBuffer(Limits limits) {
         this.limits = limits;
         // Whether the cluster allows Java handlers is checked where the effect is delivered.
         validator = new RequestValidator(limits, true);

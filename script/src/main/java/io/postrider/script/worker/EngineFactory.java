@@ -1,76 +1,62 @@
 package io.postrider.script.worker;
 
-import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.value.Values;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Creates each event loop's view of the process's script threads. */
+/** Runs Java handlers on supervised threads of this process. */
 public final class EngineFactory {
     private final ProcessServices services;
     private final ScriptExecutor prepareExecutor;
-    private final ScriptExecutor controllerExecutor;
+
     private final RecentCache<String, Boolean> isWarmByCodeHash = new RecentCache<>(256);
     private final AtomicInteger workerCount = new AtomicInteger();
 
     public EngineFactory(ProcessServices services) {
         this.services = services;
         prepareExecutor = new ScriptExecutor("script-prepare", false, services);
-        controllerExecutor = new ScriptExecutor("script-controller", false, services);
     }
 
-    /** Returns an engine that passes its callbacks to {@code loop}, and whose handlers see {@code location}. */
-    public HandlerEngine createHandlerEngine(Executor loop, NodeInfo location) {
-        return new HandlerEngine() {
-            @Override
-            public HandlerWorker openWorker(boolean preemptive) {
-                String name = "script-worker-" + workerCount.getAndIncrement();
-                return new ThreadWorker(new ScriptExecutor(name, preemptive, services), loop, location);
-            }
-
-            @Override
-            public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
-                Consumer<@Nullable String> reporter = refusal -> loop.execute(() -> callback.accept(refusal));
-                PrepareJob job = new PrepareJob(definition, sampleRecords, location, isWarmByCodeHash, reporter);
-                String paramsRefusal = checkParams(definition);
-                if (paramsRefusal != null || job.isRedundant()) {
-                    reporter.accept(paramsRefusal);
-                } else {
-                    prepareExecutor.submit(job);
-                }
-            }
-        };
+    /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. It passes its callbacks to {@code loop}. */
+    public HandlerWorker openWorker(Executor loop, NodeInfo location, boolean preemptive, IntPredicate isOwnSlot) {
+        String name = "script-worker-" + workerCount.getAndIncrement();
+        return new ThreadWorker(new ScriptExecutor(name, preemptive, services), loop, location, isOwnSlot);
     }
 
-    public ControllerEvaluator createControllerEvaluator(Executor loop) {
-        return (calls, callback) -> controllerExecutor.submit(
-                new ControllerJob(calls, reasons -> loop.execute(() -> callback.accept(reasons))));
-    }
-
-    private @Nullable String checkParams(GroupDefinition definition) {
-        try {
-            Values.validate(
-                    Slice.of(LiveGroup.getParams(definition)), services.limits().maxNestingDepth());
-            return null;
-        } catch (MalformedDataException exception) {
-            return "params of group '" + definition.name() + "' are invalid: " + exception.getMessage();
+    /** See {@link HandlerEngine#prepare}. */
+    public void prepare(
+            Executor loop,
+            NodeInfo location,
+            GroupDefinition definition,
+            Slice sampleRecords,
+            Consumer<@Nullable String> callback) {
+        PrepareJob job = new PrepareJob(
+                definition,
+                sampleRecords,
+                location,
+                isWarmByCodeHash,
+                refusal -> loop.execute(() -> callback.accept(refusal)));
+        if (job.isRedundant()) {
+            job.complete();
+        } else {
+            prepareExecutor.submit(job);
         }
     }
 
-    private record ThreadWorker(ScriptExecutor executor, Executor loop, NodeInfo location) implements HandlerWorker {
+    private record ThreadWorker(ScriptExecutor executor, Executor loop, NodeInfo location, IntPredicate isOwnSlot)
+            implements HandlerWorker {
         @Override
         public void submit(WorkBatch batch, Runnable onComplete) {
-            executor.submit(new BatchJob(batch, location, () -> loop.execute(onComplete)));
+            executor.submit(new BatchJob(batch, location, isOwnSlot, () -> loop.execute(onComplete)));
         }
 
         @Override

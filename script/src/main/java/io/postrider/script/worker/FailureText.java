@@ -1,6 +1,5 @@
 package io.postrider.script.worker;
 
-import com.oracle.truffle.api.exception.AbstractTruffleException;
 import io.postrider.protocol.codec.MalformedDataException;
 
 /** The text with which a failure of user code is reported. */
@@ -13,15 +12,13 @@ public final class FailureText {
         return text.length() > MAX_LENGTH ? text.substring(0, MAX_LENGTH) + "..." : text;
     }
 
-    static String describeFailure(Throwable failure) {
+    public static String describeFailure(Throwable failure) {
         return truncate(
                 switch (failure) {
                     case StackOverflowError _ -> "stack overflow: maximum call stack size exceeded";
                     case OutOfMemoryError _ -> "run is out of memory: " + failure.getMessage();
-                    case RunStoppedError _,
-                            LimitExceededException _,
-                            MalformedDataException _,
-                            AbstractTruffleException _ -> String.valueOf(failure.getMessage());
+                    case RunStoppedError _, LimitExceededException _, MalformedDataException _ ->
+                        String.valueOf(failure.getMessage());
                     default ->
                         failure.getClass() == IllegalArgumentException.class && failure.getMessage() != null
                                 ? failure.getMessage()

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The watchdog's accounting for a run that it has seen on two ticks. Time is the thread's CPU time, so a paused process
- * or a busy core uses none; a Java handler is also charged for the ticks on which it is blocked.
+ * or a busy core uses none; a handler is also charged for the ticks on which it is blocked.
  */
 final class LongRun {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final ClassLoadingMXBean CLASS_LOADING = ManagementFactory.getClassLoadingMXBean();
     private static final long PREEMPTION_NS = TimeUnit.MILLISECONDS.toNanos(25);
-    private static final long SAFEPOINT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** The first use of a built-in on a cold JVM can cost more than the whole timeout. */
+
+    /** The first use of a library class on a cold JVM can cost more than the whole timeout. */
     private static final long MAX_CLASS_LOADING_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long LARGE_ALLOCATION_BYTES = 64 << 20;
@@ -33,7 +33,7 @@ final class LongRun {
     private long lastCpuNs;
     private long lastClassCount = CLASS_LOADING.getTotalLoadedClassCount();
     private long allocatedBytes;
-    private long growthBytes;
+
     private long elapsedNs;
     private long classLoadingNs;
     private long stoppedAtNs;
@@ -58,16 +58,14 @@ final class LongRun {
     /** Accounts for one tick, and stops the run if it exceeds a limit. */
     void update(boolean preemptive) {
         long cpuNs = THREADS.getThreadCpuTime(threadId);
-        long chargeNs = Math.max(cpuNs - lastCpuNs, RunMonitor.isJavaRun(runId) && isBlocked() ? Watchdog.TICK_NS : 0);
+        long chargeNs = Math.max(cpuNs - lastCpuNs, isBlocked() ? Watchdog.TICK_NS : 0);
         long classCount = CLASS_LOADING.getTotalLoadedClassCount();
         elapsedNs += chargeNs;
         classLoadingNs += classCount == lastClassCount ? 0 : chargeNs;
         lastCpuNs = cpuNs;
         lastClassCount = classCount;
         if (stop != null) {
-            if (elapsedNs - stoppedAtNs > SAFEPOINT_TIMEOUT_NS) {
-                monitor.interruptJavaScriptRun(runId);
-            }
+
             return;
         }
         int timeoutMs = monitor.getTimeoutMs();
@@ -83,17 +81,6 @@ final class LongRun {
         } else if (preemptive && elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS) > PREEMPTION_NS) {
             stopRun("run exceeded its time slice", true);
         }
-    }
-
-    /** Returns whether the run continues, and the retained heap has grown by much that it may have allocated. */
-    boolean isGrowingHeap() {
-        return stop == null && monitor.getRunId() == runId && growthBytes > LARGE_ALLOCATION_BYTES;
-    }
-
-    /** Pauses or resumes a JavaScript run that has allocated much. A paused run uses none of its timeout. */
-    void setPaused(boolean paused) {
-        monitor.setPausedRun(
-                paused && allocatedBytes > LARGE_ALLOCATION_BYTES && !RunMonitor.isJavaRun(runId) ? runId : 0);
     }
 
     /** Returns the stop request if the run has ignored it for {@code durationNs}. */
@@ -113,11 +100,11 @@ final class LongRun {
         // During a concurrent cycle, G1 starts no collection for large arrays until they have exhausted the heap.
         if (HeapMeter.getOldGenerationBytes()
                 > Math.max(HeapMeter.MAX_HEAP_BYTES / 2, retainedBytes + HeapMeter.MAX_HEAP_BYTES / 8)) {
-            setPaused(true);
+
             System.gc();
             measureHeap();
         }
-        growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
+        long growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
         return growthBytes <= limitBytes
                 ? null
                 : "run is out of memory: it retained " + (growthBytes >> 20)

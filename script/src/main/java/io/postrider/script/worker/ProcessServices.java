@@ -6,11 +6,6 @@ import java.util.function.Function;
 /**
  * What all script threads of a process share.
  *
- * @param javaScript creates a thread's JavaScript runtime, on that thread
  * @param java creates a thread's runtime for Java handlers
  */
-public record ProcessServices(
-        Limits limits,
-        Watchdog watchdog,
-        Function<RunContext, ? extends LanguageRuntime.WithControllers> javaScript,
-        Function<RunContext, ? extends LanguageRuntime> java) {}
+public record ProcessServices(Limits limits, Watchdog watchdog, Function<RunContext, ? extends LanguageRuntime> java) {}

@@ -28,11 +28,11 @@ public final class RecentCache<K, V> {
         }
     }
 
-    synchronized @Nullable V find(K key) {
+    public synchronized @Nullable V find(K key) {
         return entries.get(key);
     }
 
-    synchronized void put(K key, V value) {
+    public synchronized void put(K key, V value) {
         entries.put(key, value);
         if (entries.size() > capacity) {
             entries.pollFirstEntry();

@@ -2,8 +2,6 @@ package io.postrider.script.worker;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +9,9 @@ import org.jspecify.annotations.Nullable;
  * one that arrives late has no effect on the next.
  */
 public final class RunMonitor {
-    private static final int STATE_MASK = 3;
-    private static final int JAVASCRIPT = 1;
-    private static final int JAVA = 2;
+    private static final int RUNNING = 1;
 
-    /** A counter in the high bits, and in {@link #STATE_MASK} the language of the run, or 0 between runs. */
+    /** A counter in the high bits, and {@link #RUNNING} during a run. */
     private final AtomicLong runId = new AtomicLong();
 
     private final ScriptThread thread;
@@ -23,8 +19,6 @@ public final class RunMonitor {
     private int timeoutMs;
 
     private volatile @Nullable StopRequest stopRequest;
-    private volatile long pausedRunId;
-    private volatile Runnable safepointTrigger = () -> {};
 
     private record StopRequest(long runId, String reason, boolean preemption) {}
 
@@ -37,17 +31,8 @@ public final class RunMonitor {
         this.timeoutMs = timeoutMs;
     }
 
-    /** Sets the action that makes running JavaScript code call {@link #checkStop}. Any thread may run it. */
-    public void setSafepointTrigger(Runnable trigger) {
-        safepointTrigger = trigger;
-    }
-
-    public void beginJavaScriptRun() {
-        advanceRunId(JAVASCRIPT);
-    }
-
     public void beginJavaRun() {
-        advanceRunId(JAVA);
+        advanceRunId(RUNNING);
     }
 
     /** Throws {@link RunStoppedError} if the run was stopped, even if its code returned normally. */
@@ -58,39 +43,11 @@ public final class RunMonitor {
         }
     }
 
-    /** Runs work of the runtime that must not be charged to the current run, whose time then starts again. */
-    public <T> T callUntimed(Supplier<T> work) {
-        int state = (int) (runId.getPlain() & STATE_MASK);
-        endRun();
-        try {
-            return work.get();
-        } finally {
-            advanceRunId(state);
-        }
-    }
-
     /** Throws {@link RunStoppedError} if the current run must stop. */
     public void checkStop() {
         StopRequest request = stopRequest;
         if (request != null && request.runId == runId.getPlain()) {
             throw new RunStoppedError(request.reason, request.preemption);
-        }
-    }
-
-    /** Blocks while the watchdog pauses the current run and has not stopped it. */
-    public void waitWhilePaused() {
-        while (pausedRunId != 0 && pausedRunId == runId.getPlain()) {
-            checkStop();
-            LockSupport.parkNanos(Watchdog.TICK_NS);
-        }
-    }
-
-    /** Pauses the run with this {@code id} at its next safepoint. An {@code id} of 0 resumes it. */
-    void setPausedRun(long id) {
-        boolean isNewPause = id != 0 && id != pausedRunId;
-        pausedRunId = id;
-        if (isNewPause) {
-            safepointTrigger.run();
         }
     }
 
@@ -105,11 +62,7 @@ public final class RunMonitor {
     /** Returns the id of the current run, or 0 between runs. */
     long getRunId() {
         long id = runId.getAcquire();
-        return (id & STATE_MASK) == 0 ? 0 : id;
-    }
-
-    static boolean isJavaRun(long id) {
-        return (id & STATE_MASK) == JAVA;
+        return (id & RUNNING) == 0 ? 0 : id;
     }
 
     int getTimeoutMs() {
@@ -124,22 +77,7 @@ public final class RunMonitor {
         stopRequest = new StopRequest(id, reason, preemption);
         // Checked after the request is visible: a run that ends from now on waits for this lock and clears the
         // interrupt.
-        if (runId.get() != id) {
-            return;
-        }
-        if (isJavaRun(id)) {
-            thread.interrupt();
-        } else {
-            safepointTrigger.run();
-        }
-    }
-
-    /**
-     * Interrupts a stopped JavaScript run that reaches no safepoint: the regular expression engine polls only this
-     * flag. The safepoint goes first, because a script can catch an interrupt, and its source line is then lost.
-     */
-    synchronized void interruptJavaScriptRun(long id) {
-        if (runId.get() == id && !isJavaRun(id)) {
+        if (runId.get() == id) {
             thread.interrupt();
         }
     }
@@ -152,6 +90,6 @@ public final class RunMonitor {
     }
 
     private void advanceRunId(int state) {
-        runId.setRelease((runId.getPlain() | STATE_MASK) + 1 + state);
+        runId.setRelease((runId.getPlain() | RUNNING) + 1 + state);
     }
 }

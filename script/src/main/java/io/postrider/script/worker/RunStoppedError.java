@@ -1,6 +1,6 @@
 package io.postrider.script.worker;
 
-/** Unwinds a run that the watchdog stopped. JavaScript can neither catch it nor run {@code finally} blocks for it. */
+/** Unwinds a run that the watchdog stopped.  */
 public final class RunStoppedError extends Error {
     private static final long serialVersionUID = 1;
 

@@ -96,7 +96,7 @@ public final class ScriptThread extends Thread {
             longRun = new LongRun(monitor, runId);
         } else {
             longRun.update(executor.isPreemptive());
-            longRun.setPaused(!executor.isPreemptive() && !services.watchdog().admitAllocation(longRun));
+
             RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
             if (ignoredStop != null && services.watchdog().canAbandonThread()) {
                 abandonRun(runId, ignoredStop);
@@ -104,7 +104,7 @@ public final class ScriptThread extends Thread {
         }
     }
 
-    /** Replaces the thread of a run that is inside code without safepoints, such as BigInt arithmetic or blocking I/O. */
+    /** Replaces the thread of a run that is inside code without safepoints, such as BigInteger arithmetic or blocking I/O. */
     private void abandonRun(long runId, RunStoppedError stop) {
         Job job;
         // A stopped run takes this lock when it ends, so it sees the flag before it can touch the job again.

@@ -5,7 +5,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +21,6 @@ public final class Watchdog implements AutoCloseable {
     private final AtomicInteger tickCount = new AtomicInteger();
     private volatile boolean sleeping;
     private volatile boolean closed;
-    private @Nullable LongRun growingRun;
 
     public Watchdog() {
         thread.start();
@@ -47,14 +45,6 @@ public final class Watchdog implements AutoCloseable {
     /** Beyond this bound, an executor waits for its uninterruptible run, so that such runs cannot take every core. */
     boolean canAbandonThread() {
         return threads.stream().filter(ScriptThread::isAbandoned).count() < MAX_ABANDONED_THREADS;
-    }
-
-    /** Lets one run at a time grow the heap, because collecting what several retain would stop the node almost constantly. */
-    boolean admitAllocation(LongRun run) {
-        if (growingRun == null || !growingRun.isGrowingHeap()) {
-            growingRun = run;
-        }
-        return growingRun == run;
     }
 
     /** Must follow the write that marks a thread as busy. */

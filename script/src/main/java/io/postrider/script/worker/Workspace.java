@@ -1,13 +1,11 @@
 package io.postrider.script.worker;
 
-import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The disposable state of one script thread: its slots, and a runtime for each language that it has needed. */
+/** The disposable state of one script thread: its slots and its runtime. */
 final class Workspace implements AutoCloseable {
 
     /** Never read. Writing it keeps the compiler from removing the loads that prefetch briefcases. */
@@ -18,12 +16,12 @@ final class Workspace implements AutoCloseable {
     private final ProcessServices services;
     private final RunContext context;
     private @Nullable LiveGroup[] slots = new LiveGroup[0];
-    private LanguageRuntime.@Nullable WithControllers javaScript;
-    private @Nullable LanguageRuntime java;
+    private final LanguageRuntime java;
 
     Workspace(ProcessServices services, RunMonitor monitor) {
         this.services = services;
         context = new RunContext(monitor, services.limits());
+        java = services.java().apply(context);
     }
 
     RunContext getContext() {
@@ -52,7 +50,7 @@ final class Workspace implements AutoCloseable {
     LiveGroup createGroup(String mailbox, GroupDefinition definition) {
         context.getMonitor()
                 .setTimeoutMs(Math.max(definition.timeoutMs(), services.limits().handlerTimeoutMs()));
-        return getRuntime(definition).createGroup(mailbox, definition);
+        return java.createGroup(mailbox, definition);
     }
 
     LiveGroup loadGroup(WorkBatch.Load load) {
@@ -64,12 +62,6 @@ final class Workspace implements AutoCloseable {
         group.setCommitted(load.briefcase());
         slots[load.slot()] = group;
         return group;
-    }
-
-    @Nullable
-    String callController(ControllerEvaluator.Call call) {
-        context.getMonitor().setTimeoutMs(services.limits().handlerTimeoutMs());
-        return getJavaScript().callController(call);
     }
 
     /**
@@ -92,32 +84,11 @@ final class Workspace implements AutoCloseable {
     }
 
     String formatStack(Throwable failure, GroupDefinition definition) {
-        return FailureText.truncate(getRuntime(definition).formatStack(failure, definition));
+        return FailureText.truncate(java.formatStack(failure, definition));
     }
 
     @Override
     public void close() {
         slots = new LiveGroup[0];
-        if (javaScript != null) {
-            javaScript.close();
-            javaScript = null;
-        }
-    }
-
-    private LanguageRuntime getRuntime(GroupDefinition definition) {
-        if (definition.code().language() == GroupCode.Language.JAVASCRIPT) {
-            return getJavaScript();
-        }
-        if (java == null) {
-            java = services.java().apply(context);
-        }
-        return java;
-    }
-
-    private LanguageRuntime.WithControllers getJavaScript() {
-        if (javaScript == null) {
-            javaScript = services.javaScript().apply(context);
-        }
-        return javaScript;
     }
 }

@@ -2,8 +2,6 @@ package io.postrider.server.process;
 
 import java.io.File;
 import java.io.IOException;
-import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,14 +33,6 @@ public final class NodeLauncher {
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
-        Path compiler = locateGraalCompiler();
-        if (Files.isDirectory(compiler)) {
-            command.addAll(List.of(
-                    "-XX:+UnlockExperimentalVMOptions",
-                    "-XX:+EnableJVMCI",
-                    "-Djdk.graal.RemoveLoopSafepoints=false",
-                    "--upgrade-module-path=" + compiler));
-        }
         Stream<String> inherited = Arrays.stream(
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
                 .filter(option -> !option.isEmpty());
@@ -71,19 +61,5 @@ public final class NodeLauncher {
     private static ProcessBuilder prefixCommand(List<String> prefix, List<String> command) {
         return new ProcessBuilder(
                 Stream.concat(prefix.stream(), command.stream()).toList());
-    }
-
-    /** The build puts the compiler beside this module's classes or jar. */
-    private static Path locateGraalCompiler() throws IOException {
-        try {
-            return Path.of(NodeLauncher.class
-                            .getProtectionDomain()
-                            .getCodeSource()
-                            .getLocation()
-                            .toURI())
-                    .resolveSibling("graal-compiler");
-        } catch (URISyntaxException exception) {
-            throw new IOException("cannot locate the server classes", exception);
-        }
     }
 }

@@ -61,7 +61,7 @@ final class NodeProcess implements NodeMonitor {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int loopCount = Integer.getInteger("postrider.loops", MachineShare.chooseLoopCount(coreCount));
         directory = new DataDirectory(Path.of(options.dataDirectory()), cluster.clusterId(), Math.max(1, loopCount));
-        EngineCache.ensureWritable(directory.getPath());
+
         InetSocketAddress advertised = Addresses.parseAddress(options.advertisedAddress(), Addresses.DEFAULT_PORT);
         NodeInfo self = new NodeInfo(
                 directory.getIdentity().nodeId(),
@@ -91,13 +91,13 @@ final class NodeProcess implements NodeMonitor {
                 new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
         runtime.start(failureHandler::accept);
         started.complete(true);
-        // On one core the engine's start would delay the replicas, which a quorum may be waiting for.
+        // On one core the warm-up would delay the replicas, which a quorum may be waiting for.
         boolean defersWarmUp = isRestart && coreCount == 1;
         LoopEnvironment lastEnvironment = environments.getLast();
-        runWhenLeading(lastEnvironment.loop(), defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0, () -> {
-            scripts.startWarmUp(self);
-            startMoveWarmUp(lastEnvironment, self);
-        });
+        runWhenLeading(
+                lastEnvironment.loop(),
+                defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0,
+                () -> startMoveWarmUp(lastEnvironment, self));
         LOGGER.info(
                 "{} on {} is at {}, with {} loops and data in {}",
                 self.getName(),
@@ -170,7 +170,7 @@ final class NodeProcess implements NodeMonitor {
                     createExecutor("log-" + index),
                     createExecutor("bulk-" + index),
                     scripts.createHandlerEngine(loop, self),
-                    scripts.createControllerEvaluator(loop),
+                    scripts.createControllerEvaluator(loop, self),
                     pages));
         }
         return environments;
@@ -190,7 +190,7 @@ final class NodeProcess implements NodeMonitor {
 
     /** Two hops link the code. A node with spare cores makes enough of them to compile the message path too. */
     private static void startMoveWarmUp(LoopEnvironment environment, NodeInfo self) {
-        MoveWarmUp.start(environment.loop(), environment.engine(), self, self.loopCount() < 4 ? 2 : 32, result -> {
+        MoveWarmUp.start(environment.loop(), self, self.loopCount() < 4 ? 2 : 32, result -> {
             if (result instanceof Failure failure) {
                 LOGGER.warn("The move warm-up failed: {}", failure.message());
             }

@@ -1,6 +1,6 @@
 package io.postrider.server.warmup;
 
-import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.GroupCode;
@@ -32,13 +32,6 @@ public final class MoveWarmUp implements ClusterAccess.ChannelListener {
     private static final int MESSAGES_PER_BATCH = 16;
     private static final int BATCHES_PER_HOP = 16;
     private static final byte[] BODY = Values.encode(Map.of("level", 0.5));
-    private static final String SOURCE = """
-            {
-              onMessage({ body, sequence }, ctx) {
-                ctx.briefcase.level = body.level + sequence;
-                if (sequence % 16 === 0) ctx.send('output', { sequence });
-              },
-            }""";
 
     private final LoopbackCluster cluster;
     private final SenderSession sender;
@@ -56,10 +49,12 @@ public final class MoveWarmUp implements ClusterAccess.ChannelListener {
     }
 
     /** Runs on {@code loop}, and reports the result of the last move. */
-    public static void start(
-            EventLoop loop, HandlerEngine engine, NodeInfo node, int hopCount, Consumer<OperationResult> onFinished) {
-        loop.execute(
-                () -> new MoveWarmUp(new LoopbackCluster(loop, engine, node), hopCount, onFinished).createMailboxes());
+    public static void start(EventLoop loop, NodeInfo node, int hopCount, Consumer<OperationResult> onFinished) {
+        loop.execute(() -> new MoveWarmUp(
+                        new LoopbackCluster(loop, new WarmUpEngine(loop, new Effect.Send(OUTPUT_MAILBOX, BODY)), node),
+                        hopCount,
+                        onFinished)
+                .createMailboxes());
     }
 
     @Override
@@ -79,7 +74,7 @@ public final class MoveWarmUp implements ClusterAccess.ChannelListener {
 
     private void createMailboxes() {
         GroupCode code = new GroupCode(
-                GroupCode.Language.JAVASCRIPT, SOURCE.getBytes(StandardCharsets.UTF_8), "", Handler.MESSAGE.getMask());
+                GroupCode.Language.JAVASCRIPT, "{}".getBytes(StandardCharsets.UTF_8), "", Handler.MESSAGE.getMask());
         cluster.createMailbox(
                 OUTPUT_MAILBOX,
                 List.of(),

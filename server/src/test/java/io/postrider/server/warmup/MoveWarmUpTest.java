@@ -7,7 +7,6 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.EventLoop;
-import io.postrider.script.ScriptRuntime;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
 import java.util.List;
@@ -19,11 +18,10 @@ class MoveWarmUpTest {
     void completesEveryHop() {
         NodeInfo node = new NodeInfo(1, "localhost", 0, 1, "region", "site", "machine");
         ClusterFile cluster = ClusterFile.generate(List.of(), Limits.DEFAULT, false, FailureDomain.MACHINE);
-        try (Transport transport = Transport.openClient(cluster, 1);
-                ScriptRuntime scripts = new ScriptRuntime(Limits.DEFAULT)) {
+        try (Transport transport = Transport.openClient(cluster, 1)) {
             EventLoop loop = transport.getLoop(0);
             CompletableFuture<OperationResult> result = new CompletableFuture<>();
-            MoveWarmUp.start(loop, scripts.createHandlerEngine(loop, node), node, 3, result::complete);
+            MoveWarmUp.start(loop, node, 3, result::complete);
             assertThat(result.join())
                     .isInstanceOfSatisfying(
                             OperationResult.Located.class,

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
     private static final List<String> MODULE_ORDER = List.of(
-            "protocol", "core", "replication", "script", "transport", "client", "server", "bench", "cli", "simulator");
+            "protocol", "core", "replication", "transport", "script", "client", "server", "bench", "cli", "simulator");
 
     static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

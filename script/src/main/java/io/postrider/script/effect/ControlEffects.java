@@ -1,0 +1,70 @@
+package io.postrider.script.effect;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.value.ValueType;
+import java.util.List;
+
+/** Converts the calls of the {@code ctx} methods that have options to effects. */
+public final class ControlEffects {
+    private ControlEffects() {}
+
+    /** Throws {@link IllegalArgumentException} unless the encoded array {@code values} holds valid arguments. */
+    public static Effect parseCall(String method, Slice values) {
+        Argument arguments = new Argument("arguments", values);
+        if (method.equals("setTimer")) {
+            return new Effect.SetTimer(
+                    arguments.getElement(0, "name").requireString(),
+                    arguments.getElement(1, "delayMs").requireDuration(),
+                    readFlag(arguments, 2, "repeat"));
+        }
+        String mailbox = arguments.getElement(0, "mailbox").requireString();
+        return switch (method) {
+            case "moveMailbox" ->
+                new Effect.MoveMailbox(
+                        mailbox, readTarget(arguments.getElement(1, "target").checkKeys("site", "machine", "node")));
+            case "deleteMailbox" -> new Effect.DeleteMailbox(mailbox, readFlag(arguments, 1, "force"));
+            case "createMailbox" -> readCreation(mailbox, arguments.getElement(1, "options"));
+            case "attachGroup" ->
+                new Effect.AttachGroups(
+                        mailbox,
+                        GroupArguments.readGroups(
+                                arguments.getElement(1, "groups"),
+                                arguments.getElement(2, "options").checkKeys("params", "onError", "timeoutMs")));
+            case "detachGroup" -> {
+                Argument group = arguments.getElement(1, "group");
+                Argument name = group.getType() == ValueType.OBJECT ? group.getProperty("name") : group;
+                yield new Effect.DetachGroup(mailbox, name.requireString(), readFlag(arguments, 2, "force"));
+            }
+            default -> throw new IllegalArgumentException("ctx has no method '" + method + "'");
+        };
+    }
+
+    private static Effect readCreation(String mailbox, Argument options) {
+        options.checkKeys("site", "machine", "node", "groups", "controller", "params", "onError");
+        Argument groups = options.getProperty("groups");
+        Argument controller = options.getProperty("controller");
+        return new Effect.CreateMailbox(new MailboxSpec(
+                mailbox,
+                readTarget(options),
+                groups.isDefined() ? GroupArguments.readGroups(groups, options) : List.of(),
+                controller.getType() == ValueType.NULL ? null : controller.requireString()));
+    }
+
+    private static Target readTarget(Argument options) {
+        return new Target(
+                options.getProperty("site").findString(),
+                options.getProperty("machine").findString(),
+                options.getProperty("node").findString());
+    }
+
+    private static boolean readFlag(Argument arguments, int optionsIndex, String key) {
+        return arguments
+                .getElement(optionsIndex, "options")
+                .checkKeys(key)
+                .getProperty(key)
+                .readFlag();
+    }
+}

@@ -1,0 +1,71 @@
+package io.postrider.script.remote;
+
+import io.postrider.core.handler.ControllerEvaluator;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.Limits;
+import io.postrider.script.worker.RecentCache;
+import io.postrider.transport.TransportLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Creates each event loop's view of the node's worker processes. No process starts before JavaScript has to run. */
+public final class JavaScriptEngines implements AutoCloseable {
+    private final Limits limits;
+    private final ProcessPool pool;
+    private final RecentCache<String, Boolean> acceptedCodeHashes = new RecentCache<>(256);
+    private final Executor analysisExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("script-analysis").daemon().factory());
+
+    public JavaScriptEngines(Limits limits) {
+        this.limits = limits;
+        pool = new ProcessPool(limits);
+    }
+
+    /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. */
+    public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, boolean preemptive, IntPredicate isOwnSlot) {
+        return new RemoteWorker(
+                pool,
+                loop,
+                location,
+                preemptive ? RemoteWorker.Mode.PREEMPTIVE : RemoteWorker.Mode.DEDICATED,
+                isOwnSlot);
+    }
+
+    /** Returns a function that reports null, or the reason why the code of a definition cannot run. */
+    public BiConsumer<GroupDefinition, Consumer<@Nullable String>> createCodeCheck(
+            TransportLoop loop, NodeInfo location) {
+        return createPreparer(loop, location)::prepareCode;
+    }
+
+    public ControllerEvaluator createControllerEvaluator(TransportLoop loop, NodeInfo location) {
+        return new RemoteControllers(
+                openAuxiliaryWorker(loop, location), createPreparer(loop, location), limits.handlerTimeoutMs());
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    private CodePreparer createPreparer(TransportLoop loop, NodeInfo location) {
+        return new CodePreparer(
+                openAuxiliaryWorker(loop, location), loop::execute, analysisExecutor, acceptedCodeHashes);
+    }
+
+    private RemoteWorker openAuxiliaryWorker(TransportLoop loop, NodeInfo location) {
+        return new RemoteWorker(pool, loop, location, RemoteWorker.Mode.AUXILIARY, _ -> true);
+    }
+}

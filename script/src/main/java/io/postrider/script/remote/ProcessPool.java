@@ -1,0 +1,70 @@
+package io.postrider.script.remote;
+
+import io.postrider.protocol.model.Limits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The worker processes of a node: one that most workers share, and one for each worker of long runs. Thread-safe. */
+final class ProcessPool {
+    private final Limits limits;
+    private final List<WorkerProcess> processes = new ArrayList<>();
+    private final ArrayDeque<WorkerProcess> idleProcesses = new ArrayDeque<>();
+    private @Nullable WorkerProcess sharedProcess;
+    private boolean isClosed;
+
+    ProcessPool(Limits limits) {
+        this.limits = limits;
+    }
+
+    synchronized WorkerProcess getOrStartShared() {
+        if (sharedProcess == null || !sharedProcess.isUsable()) {
+            sharedProcess = acquireDedicated();
+        }
+        return sharedProcess;
+    }
+
+    synchronized WorkerProcess acquireDedicated() {
+        idleProcesses.removeIf(process -> !process.isUsable());
+        return idleProcesses.isEmpty() ? startProcess() : idleProcesses.pop();
+    }
+
+    synchronized void releaseDedicated(WorkerProcess process) {
+        idleProcesses.push(process);
+    }
+
+    synchronized void close() {
+        isClosed = true;
+        processes.forEach(WorkerProcess::kill);
+    }
+
+    private WorkerProcess startProcess() {
+        WorkerProcess process = new WorkerProcess(limits, this::replaceProcess);
+        processes.removeIf(earlier -> !earlier.isUsable());
+        processes.add(process);
+        if (isClosed) {
+            process.kill();
+        }
+        return process;
+    }
+
+    /** The shared process keeps serving its other isolates until its successor is ready. */
+    private synchronized void replaceProcess(WorkerProcess stuck) {
+        if (stuck != sharedProcess) {
+            stuck.kill();
+            return;
+        }
+        WorkerProcess successor = acquireDedicated();
+        var _ = successor.socketPath.whenComplete((_, _) -> adoptSuccessor(stuck, successor));
+    }
+
+    private synchronized void adoptSuccessor(WorkerProcess stuck, WorkerProcess successor) {
+        if (sharedProcess == stuck) {
+            sharedProcess = successor;
+        } else {
+            releaseDedicated(successor);
+        }
+        stuck.kill();
+    }
+}

@@ -1,0 +1,265 @@
+package io.postrider.script.remote;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.script.v8.WorkerProtocol.Frame;
+import io.postrider.transport.LocalSocket;
+import io.postrider.transport.TransportLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs batches in an isolate of a worker process. The event loop itself writes and reads the socket, so a batch costs two
+ * thread switches. If the isolate is lost, its tasks are evicted, and the next batch connects to a new one.
+ */
+final class RemoteWorker implements HandlerWorker {
+    private static final Frame[] FRAMES = Frame.values();
+    private static final long RESTART_DELAY_MS = 1000;
+    /** A busy worker reports its progress every second. */
+    private static final int MAX_SILENT_SECONDS = 10;
+
+    private static final long CRASH_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private final ProcessPool pool;
+    private final TransportLoop loop;
+    private final NodeInfo location;
+    private final Mode mode;
+    private final IntPredicate isOwnSlot;
+    /** The first one is running, or waits for the connection. */
+    private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
+
+    private @Nullable IsolateConnection connection;
+    private int unexplainedCrashCount;
+    private long lastCrashNs;
+
+    enum Mode {
+        /** In the shared process, with preemption. */
+        PREEMPTIVE,
+        /** In the shared process, for runs that are rare and usually short. */
+        AUXILIARY,
+        /** In a process of its own, whose crash affects no other worker. */
+        DEDICATED
+    }
+
+    private record Submission(WorkBatch batch, Runnable onComplete) {}
+
+    /** The worker ignores the loads and tasks whose slots do not satisfy {@code isOwnSlot}. */
+    RemoteWorker(ProcessPool pool, TransportLoop loop, NodeInfo location, Mode mode, IntPredicate isOwnSlot) {
+        this.pool = pool;
+        this.loop = loop;
+        this.location = location;
+        this.mode = mode;
+        this.isOwnSlot = slot -> slot == SlotTable.SCRATCH_SLOT || isOwnSlot.test(slot);
+    }
+
+    /** Returns a batch that evaluates {@code definition}, and has no result if that succeeds. */
+    static WorkBatch createEvaluation(GroupDefinition definition) {
+        WorkBatch batch = new WorkBatch();
+        batch.loads.add(new WorkBatch.Load(SlotTable.SCRATCH_SLOT, "", definition, null));
+        batch.addTask().slot = SlotTable.SCRATCH_SLOT;
+        return batch;
+    }
+
+    @Override
+    public void submit(WorkBatch batch, Runnable onComplete) {
+        submissions.add(new Submission(batch, onComplete));
+        sendNextBatch();
+    }
+
+    @Override
+    public void loadCode(List<GroupDefinition> definitions, Runnable onComplete) {
+        if (definitions.isEmpty()) {
+            loop.execute(onComplete);
+        } else {
+            submit(
+                    createEvaluation(definitions.getFirst()),
+                    () -> loadCode(definitions.subList(1, definitions.size()), onComplete));
+        }
+    }
+
+    @Override
+    public void close() {
+        submissions.clear();
+        if (connection != null) {
+            connection.disconnect();
+        }
+    }
+
+    private void sendNextBatch() {
+        if (submissions.isEmpty()) {
+            return;
+        }
+        if (connection == null) {
+            connection =
+                    new IsolateConnection(mode == Mode.DEDICATED ? pool.acquireDedicated() : pool.getOrStartShared());
+        } else if (connection.isConnected && !connection.isRunning) {
+            connection.sendBatch(submissions.element().batch);
+        }
+    }
+
+    private void completeBatch() {
+        submissions.remove().onComplete.run();
+        sendNextBatch();
+    }
+
+    private final class IsolateConnection implements LocalSocket.Listener {
+        private final WorkerProcess process;
+        private final SlotTable slots = new SlotTable();
+        private final RequestWriter requests = new RequestWriter(slots, location);
+        private final ResultReader results = new ResultReader(slots, requests::unloadSlot);
+        private @Nullable LocalSocket socket;
+        private boolean isConnected;
+        private boolean isRunning;
+        private boolean isCheckScheduled;
+        private int silentSeconds;
+        private int suspectTaskIndex = -1;
+        private int suspectCompletedCount;
+
+        IsolateConnection(WorkerProcess process) {
+            this.process = process;
+            var _ = process.socketPath.whenComplete((path, _) -> loop.execute(() -> {
+                if (path == null) {
+                    loop.schedule(RESTART_DELAY_MS, TimeUnit.MILLISECONDS, this::onClose);
+                } else if (connection == this) {
+                    socket = new LocalSocket(loop, path, this);
+                }
+            }));
+        }
+
+        @Override
+        public void onConnect() {
+            isConnected = true;
+            if (connection == this) {
+                sendNextBatch();
+            }
+        }
+
+        @Override
+        public void onFrame(byte[] bytes) {
+            if (connection != this || !isRunning) {
+                return;
+            }
+            silentSeconds = 0;
+            WorkBatch batch = submissions.element().batch;
+            ByteReader input = new ByteReader(bytes);
+            Frame frame = FRAMES[input.readByte()];
+            if (frame == Frame.RESULTS) {
+                batch.runTimeMs = input.readInt();
+                results.readResults(input, batch);
+                isRunning = false;
+                suspectTaskIndex = -1;
+                completeBatch();
+                return;
+            }
+            int taskIndex = input.readVarInt();
+            if (frame == Frame.SLOW_CODE) {
+                addCodeHash(batch, taskIndex, batch.slowCodeHashes);
+                return;
+            }
+            suspectTaskIndex = taskIndex;
+            suspectCompletedCount = input.readVarInt();
+            if (frame == Frame.ABORTED) {
+                abortBatch(input.readString());
+            }
+        }
+
+        @Override
+        public void onClose() {
+            if (connection != this) {
+                return;
+            }
+            if (!isConnected || process.isKilled()) {
+                process.kill();
+                suspectTaskIndex = -1;
+            } else if (isRunning && suspectTaskIndex < 0) {
+                unexplainedCrashCount = hasRecentCrash() ? unexplainedCrashCount + 1 : 1;
+                lastCrashNs = loop.getNanoTime();
+            }
+            abortBatch("run ended its worker process, probably because it was out of memory");
+        }
+
+        void sendBatch(WorkBatch batch) {
+            isRunning = true;
+            silentSeconds = 0;
+            // The worker reports only a long run by itself, so a run that crashes it at once would never be found.
+            boolean announcesTasks = mode == Mode.DEDICATED || (unexplainedCrashCount > 1 && hasRecentCrash());
+            requests.sendBatch(
+                    Objects.requireNonNull(socket), batch, isOwnSlot, mode == Mode.PREEMPTIVE, announcesTasks);
+            if (!isCheckScheduled) {
+                checkProgress();
+            }
+        }
+
+        void disconnect() {
+            connection = null;
+            if (socket != null) {
+                socket.close();
+            }
+            if (mode == Mode.DEDICATED && isRunning) {
+                process.kill();
+            } else if (mode == Mode.DEDICATED) {
+                pool.releaseDedicated(process);
+            }
+        }
+
+        private boolean hasRecentCrash() {
+            return loop.getNanoTime() - lastCrashNs < CRASH_WINDOW_NS;
+        }
+
+        /** Counts checks and not elapsed time, so that a pause of this node is not blamed on the worker. */
+        private void checkProgress() {
+            isCheckScheduled = connection == this && isRunning;
+            if (isCheckScheduled && silentSeconds++ == MAX_SILENT_SECONDS) {
+                process.kill();
+            } else if (isCheckScheduled) {
+                loop.schedule(1, TimeUnit.SECONDS, this::checkProgress);
+            }
+        }
+
+        private void abortBatch(String reason) {
+            disconnect();
+            if (submissions.isEmpty()) {
+                return;
+            }
+            WorkBatch batch = submissions.element().batch;
+            for (int index = 0; index < batch.getTaskCount(); index++) {
+                WorkBatch.Task task = batch.getTask(index);
+                if (isOwnSlot.test(task.slot)) {
+                    batch.results.add(
+                            index == suspectTaskIndex && slots.hasEntry(task.slot)
+                                    ? blameTask(task, reason)
+                                    : new TaskResult.Evicted(index));
+                }
+            }
+            addCodeHash(batch, suspectTaskIndex, batch.destructiveCodeHashes);
+            completeBatch();
+        }
+
+        /** In a shared isolate, other groups may have filled the heap, so the run is only moved to a worker of its own. */
+        private TaskResult blameTask(WorkBatch.Task task, String reason) {
+            int completedCount = Math.min(suspectCompletedCount, task.runCount);
+            return mode == Mode.PREEMPTIVE
+                    ? new TaskResult.Preempted(suspectTaskIndex, completedCount)
+                    : new TaskResult.Failed(
+                            suspectTaskIndex,
+                            completedCount,
+                            reason,
+                            StackTraces.formatStack("", slots.getEntry(task.slot).definition, task.handler));
+        }
+
+        private void addCodeHash(WorkBatch batch, int taskIndex, List<String> codeHashes) {
+            if (taskIndex >= 0 && taskIndex < batch.getTaskCount() && slots.hasEntry(batch.getTask(taskIndex).slot)) {
+                codeHashes.add(
+                        slots.getEntry(batch.getTask(taskIndex).slot).definition.codeHash());
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.postrider.script.remote;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.script.v8.WorkerProtocol;
+import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
+import io.postrider.script.v8.WorkerProtocol.Item;
+import io.postrider.script.worker.FailureText;
+import io.postrider.script.worker.HeapGuard;
+import io.postrider.script.worker.LimitExceededException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the results of one connection, and admits the growth of their briefcases. */
+final class ResultReader {
+    /** What a replica's map, key and array add to the bytes of a page. */
+    private static final int PAGE_OVERHEAD_BYTES = 128;
+
+    private static final BriefcaseForm[] FORMS = BriefcaseForm.values();
+
+    private final SlotTable slots;
+    private final IntConsumer slotUnloader;
+    private final List<Effect> effects = new ArrayList<>();
+    /** Watchdogs set the same timer in every task, and their groups retain the list until they commit. */
+    private List<Effect> lastTimerEffects = List.of();
+
+    ResultReader(SlotTable slots, IntConsumer slotUnloader) {
+        this.slots = slots;
+        this.slotUnloader = slotUnloader;
+    }
+
+    static long estimateHeapBytes(long byteCount, long pageCount) {
+        return byteCount + PAGE_OVERHEAD_BYTES * pageCount;
+    }
+
+    void readResults(ByteReader input, WorkBatch batch) {
+        while (input.hasRemaining()) {
+            Item item = WorkerProtocol.readItem(input);
+            if (item.compareTo(Item.COMMITTED) < 0) {
+                effects.add(WorkerProtocol.readEffect(item, input));
+            } else {
+                int taskIndex = input.readVarInt();
+                batch.results.add(readResult(item, input, taskIndex, batch.getTask(taskIndex)));
+                effects.clear();
+            }
+        }
+    }
+
+    private TaskResult readResult(Item item, ByteReader input, int taskIndex, WorkBatch.Task task) {
+        int slot = task.slot;
+        int completedCount = input.readVarInt();
+        return switch (item) {
+            case COMMITTED -> {
+                try {
+                    yield new TaskResult.Committed(
+                            taskIndex, completedCount, readChange(input, slots.getEntry(slot)), List.copyOf(effects));
+                } catch (LimitExceededException refusal) {
+                    slotUnloader.accept(slot);
+                    yield new TaskResult.Failed(taskIndex, completedCount, String.valueOf(refusal.getMessage()), "");
+                }
+            }
+            case UNCOMMITTED -> {
+                lastTimerEffects = effects.equals(lastTimerEffects) ? lastTimerEffects : List.copyOf(effects);
+                yield new TaskResult.Uncommitted(taskIndex, completedCount, lastTimerEffects);
+            }
+            case DEFERRED -> new TaskResult.Deferred(taskIndex);
+            case PREEMPTED -> new TaskResult.Preempted(taskIndex, completedCount);
+            case EVICTED -> new TaskResult.Evicted(taskIndex);
+            default ->
+                new TaskResult.Failed(
+                        taskIndex,
+                        completedCount,
+                        FailureText.truncate(WorkerProtocol.readString(input)),
+                        StackTraces.formatStack(
+                                WorkerProtocol.readString(input), slots.getEntry(slot).definition, task.handler));
+        };
+    }
+
+    /** Consumes the whole change before it throws {@link LimitExceededException}. */
+    private static @Nullable BriefcaseChange readChange(ByteReader input, SlotTable.Entry entry) {
+        BriefcaseForm form = FORMS[input.readByte()];
+        if (form == BriefcaseForm.NONE) {
+            return null;
+        }
+        if (form == BriefcaseForm.WHOLE) {
+            return replaceValue(entry, WorkerProtocol.readSizedValue(input));
+        }
+        List<BriefcaseChange.KeyChange> pages = new ArrayList<>();
+        for (int count = input.readCount(); count > 0; count--) {
+            String key = Integer.toString(input.readVarInt());
+            byte[] page = input.readBytes();
+            pages.add(new BriefcaseChange.KeyChange(key, page.length == 0 ? null : page));
+        }
+        resizeBriefcase(entry, estimateHeapBytes(input.readVarLong(), input.readVarLong()));
+        entry.value = null;
+        return pages.isEmpty() ? null : new BriefcaseChange.Patch(form == BriefcaseForm.ALL_PAGES, pages);
+    }
+
+    private static @Nullable BriefcaseChange replaceValue(SlotTable.Entry entry, byte[] value) {
+        if (Arrays.equals(entry.value, value)) {
+            return null;
+        }
+        resizeBriefcase(entry, value.length);
+        // Retaining each new value would make every young collection copy the briefcases of all active groups.
+        if (entry.value != null && entry.value.length == value.length) {
+            System.arraycopy(value, 0, entry.value, 0, value.length);
+        } else {
+            entry.value = value.clone();
+        }
+        return new BriefcaseChange.Whole(value);
+    }
+
+    private static void resizeBriefcase(SlotTable.Entry entry, long heapBytes) {
+        HeapGuard.checkBriefcaseGrowth(entry.heapBytes, heapBytes);
+        entry.heapBytes = heapBytes;
+    }
+}

@@ -1,0 +1,59 @@
+package io.postrider.script.remote;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.WorkBatch;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the node knows about the slots of a {@link RemoteWorker}. */
+final class SlotTable {
+    /** A slot that no lane uses. */
+    static final int SCRATCH_SLOT = -1;
+
+    private @Nullable Entry[] entries = new Entry[0];
+
+    static final class Entry {
+        final GroupDefinition definition;
+        /** A private copy of the committed briefcase, if that is one small value. */
+        byte @Nullable [] value;
+        /** The estimated size of the committed briefcase on a replica. */
+        long heapBytes;
+
+        Entry(GroupDefinition definition) {
+            this.definition = definition;
+        }
+    }
+
+    /** Returns the number of {@code slot} in the worker, which is not negative. */
+    static int toWorkerSlot(int slot) {
+        return slot - SCRATCH_SLOT;
+    }
+
+    Entry addEntry(WorkBatch.Load load) {
+        int index = toWorkerSlot(load.slot());
+        if (index >= entries.length) {
+            entries = Arrays.copyOf(entries, Math.max(index + 1, 2 * entries.length));
+        }
+        Entry entry = new Entry(load.definition());
+        entries[index] = entry;
+        return entry;
+    }
+
+    /** Returns false if {@code slot} had no entry. */
+    boolean removeEntry(int slot) {
+        boolean hadEntry = hasEntry(slot);
+        if (hadEntry) {
+            entries[toWorkerSlot(slot)] = null;
+        }
+        return hadEntry;
+    }
+
+    boolean hasEntry(int slot) {
+        return toWorkerSlot(slot) < entries.length && entries[toWorkerSlot(slot)] != null;
+    }
+
+    Entry getEntry(int slot) {
+        return Objects.requireNonNull(entries[toWorkerSlot(slot)]);
+    }
+}

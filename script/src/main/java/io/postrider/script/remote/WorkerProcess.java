@@ -1,0 +1,131 @@
+package io.postrider.script.remote;
+
+import io.postrider.protocol.model.Limits;
+import io.postrider.script.v8.WorkerMain;
+import io.postrider.script.v8.WorkerOptions;
+import io.postrider.script.v8.WorkerProtocol;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One child JVM that runs {@link WorkerMain}. A thread of its own starts and observes it, so no method blocks. */
+final class WorkerProcess {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcess.class);
+    private static final long NODE_HEAP_MIB = Runtime.getRuntime().maxMemory() >> 20;
+
+    /** The JVM does little work, so these favor its start-up time and footprint, and stop its periodic threads. */
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-Xms8m",
+            "-Xmn2m",
+            "-Xmx512m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CICompilerCount=1",
+            "-XX:-UsePerfData",
+            "-Xlog:disable",
+            "-XX:+SuppressFatalErrorMessage",
+            "-XX:-CreateCoredumpOnCrash",
+            "--enable-native-access=ALL-UNNAMED",
+            // Javet asks for the host name, which would otherwise wait for a name server.
+            "-Djdk.net.hosts.file=/dev/null");
+
+    /** The socket, once the process accepts connections. */
+    final CompletableFuture<Path> socketPath = new CompletableFuture<>();
+
+    private final CompletableFuture<Process> process = new CompletableFuture<>();
+    private volatile boolean isUsable = true;
+    private volatile boolean isKilled;
+
+    /** {@code onStuck} is told on another thread if the process asks to be replaced. */
+    WorkerProcess(Limits limits, Consumer<WorkerProcess> onStuck) {
+        Thread.ofPlatform().name("worker-monitor").daemon().start(() -> {
+            try {
+                runProcess(limits, onStuck);
+            } catch (IOException | InterruptedException | URISyntaxException exception) {
+                isUsable = false;
+                LOGGER.error("Cannot start the handler worker: {}", exception.getMessage());
+                socketPath.completeExceptionally(exception);
+            }
+        });
+    }
+
+    boolean isUsable() {
+        return isUsable;
+    }
+
+    /** Returns whether this node has ended the process, in which case no run is the cause. */
+    boolean isKilled() {
+        return isKilled;
+    }
+
+    void kill() {
+        isUsable = false;
+        isKilled = true;
+        var _ = process.thenAccept(started -> started.toHandle().destroyForcibly());
+    }
+
+    private void runProcess(Limits limits, Consumer<WorkerProcess> onStuck)
+            throws IOException, InterruptedException, URISyntaxException {
+        // Only this user can enter the directory.
+        Path socket = Files.createTempDirectory("postrider-worker-").resolve("socket");
+        try {
+            Process child = startProcess(socket, limits);
+            process.complete(child);
+            try (BufferedReader lines = child.inputReader()) {
+                for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                    if (line.equals(WorkerProtocol.READY_LINE)) {
+                        socketPath.complete(socket);
+                    } else if (line.equals(WorkerProtocol.STUCK_LINE)) {
+                        LOGGER.warn("Replacing handler worker {}, because a run does not stop", child.pid());
+                        onStuck.accept(this);
+                    }
+                }
+            }
+            isUsable = false;
+            int status = child.waitFor();
+            if (!socketPath.isDone()) {
+                throw new IOException("it exited with status " + status);
+            }
+            if (status != 0 && !isKilled) {
+                LOGGER.warn("Handler worker {} exited with status {}", child.pid(), status);
+            }
+        } finally {
+            Files.deleteIfExists(socket);
+            Files.deleteIfExists(socket.getParent());
+        }
+    }
+
+    private static Process startProcess(Path socket, Limits limits) throws IOException, URISyntaxException {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(JVM_OPTIONS);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), WorkerMain.class.getName()));
+        // The build puts the library beside this module's classes or jar.
+        Path libraryDirectory = locateClasses(WorkerMain.class).resolveSibling("native");
+        command.addAll(new WorkerOptions(
+                        socket,
+                        libraryDirectory,
+                        Math.clamp(NODE_HEAP_MIB / 3, 256, 2048),
+                        Math.clamp(NODE_HEAP_MIB, 768, Integer.MAX_VALUE),
+                        limits)
+                .formatArguments());
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().keySet().removeAll(Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+        // A mailbox must see the same dates on every machine.
+        builder.environment().put("TZ", "UTC");
+        return builder.start();
+    }
+
+    private static Path locateClasses(Class<?> type) throws URISyntaxException {
+        return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+    }
+}

@@ -1,0 +1,112 @@
+package io.postrider.script.v8;
+
+import com.caoccao.javet.exceptions.JavetException;
+import io.postrider.script.v8.WorkerProtocol.Frame;
+import io.postrider.script.v8.WorkerProtocol.Item;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.SocketChannel;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that serves one connection with one isolate. */
+final class Session extends Thread {
+    /** V8 allows itself 1 MiB, and calls Java code from there. */
+    private static final long STACK_BYTES = 4 << 20;
+
+    private static final int SEND_BUFFER_BYTES = 4 << 20;
+
+    private final SocketChannel socket;
+    private final WorkerOptions options;
+    private final SessionWatchdog watchdog;
+    private final ByteBuffer header =
+            ByteBuffer.allocateDirect(1 + 2 * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    private @Nullable RunSupervisor supervisor;
+
+    Session(SocketChannel socket, WorkerOptions options, SessionWatchdog watchdog) {
+        super(null, null, "script-worker", STACK_BYTES);
+        this.socket = socket;
+        this.options = options;
+        this.watchdog = watchdog;
+    }
+
+    @Override
+    public void run() {
+        try (Isolate isolate = new Isolate(
+                        options.limits(),
+                        () -> Objects.requireNonNull(supervisor).reportProgress());
+                socket) {
+            socket.setOption(StandardSocketOptions.SO_SNDBUF, SEND_BUFFER_BYTES);
+            RunSupervisor runs = new RunSupervisor(isolate, socket, options.maxHeapMib());
+            supervisor = runs;
+            watchdog.addSupervisor(runs);
+            try {
+                while (true) {
+                    serveRequest(isolate, runs);
+                }
+            } finally {
+                runs.endRequest();
+                watchdog.removeSupervisor(runs);
+            }
+        } catch (IOException _) {
+            // The node or the supervisor has closed the connection.
+        } catch (JavetException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    private void serveRequest(Isolate isolate, RunSupervisor runs) throws IOException, JavetException {
+        readFully(header.clear().limit(2 * Integer.BYTES));
+        int byteCount = header.getInt(0);
+        readFully(isolate.prepareInput(byteCount));
+        runs.beginRequest(header.getInt(Integer.BYTES) != 0);
+        watchdog.wakeUp();
+        long startNs = System.nanoTime();
+        int resultBytes = runBatch(isolate, runs, byteCount);
+        runs.endRequest();
+        header.clear().putInt(1 + Integer.BYTES + resultBytes).put((byte) Frame.RESULTS.ordinal());
+        header.putInt((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+        ByteBuffer[] frame = {header.flip(), isolate.getOutput(0, resultBytes)};
+        while (frame[0].hasRemaining() || frame[1].hasRemaining()) {
+            socket.write(frame);
+        }
+    }
+
+    private int runBatch(Isolate isolate, RunSupervisor runs, int byteCount) throws IOException {
+        RunSupervisor.Stop stop = null;
+        while (true) {
+            try {
+                return stop == null ? isolate.runBatch(byteCount) : resumeBatch(isolate, stop);
+            } catch (JavetException exception) {
+                stop = runs.takeStop();
+                if (stop == null) {
+                    runs.abortSession("the engine failed: " + exception.getMessage());
+                }
+                if (!socket.isOpen()) {
+                    throw new IOException(exception);
+                }
+            }
+        }
+    }
+
+    /** A termination can arrive after its task has ended. The task that it hits instead is only repeated. */
+    private static int resumeBatch(Isolate isolate, RunSupervisor.Stop stop) throws JavetException {
+        if (isolate.control.getWord(ControlBlock.TASK_INDEX) != stop.taskIndex()) {
+            return isolate.resumeBatch(Item.EVICTED, "");
+        }
+        isolate.control.setWord(ControlBlock.COMPLETED_COUNT, stop.completedCount());
+        return isolate.resumeBatch(stop.result(), stop.reason());
+    }
+
+    private void readFully(ByteBuffer buffer) throws IOException {
+        while (buffer.hasRemaining()) {
+            if (socket.read(buffer) < 0) {
+                throw new EOFException();
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.postrider.script.v8;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Ticks the supervisors of a worker process while it has work, and limits its memory. */
+final class SessionWatchdog implements Runnable {
+    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(WorkerProtocol.TICK_MS);
+    private static final long UNUSED_EXIT_DELAY_NS = TimeUnit.SECONDS.toNanos(60);
+    private static final int TICKS_PER_MEMORY_CHECK = 32;
+    private static final Path STATUS_FILE = Path.of("/proc/self/status");
+
+    private final WorkerOptions options;
+    private final List<RunSupervisor> supervisors = new CopyOnWriteArrayList<>();
+    /** Set by each request. While requests keep arriving, the thread keeps ticking and none has to wake it. */
+    private volatile boolean hasNewRequest;
+
+    private volatile @Nullable Thread sleepingThread;
+    private boolean hasStuckThread;
+    private int tickCount;
+
+    SessionWatchdog(WorkerOptions options) {
+        this.options = options;
+    }
+
+    void addSupervisor(RunSupervisor supervisor) {
+        supervisors.add(supervisor);
+    }
+
+    void removeSupervisor(RunSupervisor supervisor) {
+        supervisors.remove(supervisor);
+        wakeUp();
+    }
+
+    void wakeUp() {
+        hasNewRequest = true;
+        Thread thread = sleepingThread;
+        if (thread != null) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    @Override
+    public void run() {
+        while (true) {
+            waitForRequest();
+            boolean isBusy;
+            do {
+                hasNewRequest = false;
+                long deadlineNs = System.nanoTime() + TICK_NS;
+                for (long remainingNs = TICK_NS; remainingNs > 0; remainingNs = deadlineNs - System.nanoTime()) {
+                    LockSupport.parkNanos(remainingNs);
+                }
+                isBusy = runTick();
+            } while (isBusy || hasNewRequest);
+        }
+    }
+
+    private void waitForRequest() {
+        sleepingThread = Thread.currentThread();
+        long exitNs = System.nanoTime() + UNUSED_EXIT_DELAY_NS;
+        while (!hasNewRequest) {
+            if (supervisors.isEmpty() && System.nanoTime() - exitNs >= 0) {
+                WorkerMain.exitProcess(options, 0);
+            }
+            LockSupport.parkNanos(supervisors.isEmpty() ? UNUSED_EXIT_DELAY_NS : Long.MAX_VALUE);
+        }
+        sleepingThread = null;
+    }
+
+    /** Returns whether a request is running. */
+    private boolean runTick() {
+        boolean isBusy = false;
+        boolean hasLongStep = false;
+        for (RunSupervisor supervisor : supervisors) {
+            if (!supervisor.runTick() && !hasStuckThread) {
+                hasStuckThread = true;
+                System.out.println(WorkerProtocol.STUCK_LINE);
+            }
+            isBusy |= supervisor.isBusy();
+            hasLongStep |= supervisor.hasLongStep();
+        }
+        if ((hasLongStep || (isBusy && ++tickCount % TICKS_PER_MEMORY_CHECK == 0))
+                && readResidentMib() > options.maxResidentMib()) {
+            String reason =
+                    "run is out of memory: the limit of its worker process is " + options.maxResidentMib() + " MiB";
+            supervisors.stream()
+                    .filter(RunSupervisor::hasLongStep)
+                    .forEach(supervisor -> supervisor.abortSession(reason));
+            WorkerMain.exitProcess(options, 1);
+        }
+        return isBusy;
+    }
+
+    /** Returns 0 on a system without {@code /proc}. */
+    private static long readResidentMib() {
+        try {
+            String status = Files.readString(STATUS_FILE, StandardCharsets.ISO_8859_1);
+            int start = status.indexOf("VmRSS:");
+            return start < 0
+                    ? 0
+                    : Long.parseLong(status.substring(status.indexOf(':', start) + 1, status.indexOf("kB", start))
+                                    .strip())
+                            >> 10;
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.postrider.script.v8;
+
+import io.postrider.protocol.model.Limits;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The arguments of a worker process.
+ *
+ * @param maxHeapMib the limit of each isolate's heap
+ * @param maxResidentMib the limit of the process, which also covers the content of typed arrays
+ */
+public record WorkerOptions(Path socketPath, Path libraryDirectory, int maxHeapMib, int maxResidentMib, Limits limits) {
+    public List<String> formatArguments() {
+        return Stream.of(
+                        socketPath,
+                        libraryDirectory,
+                        maxHeapMib,
+                        maxResidentMib,
+                        limits.maxMessageBytes(),
+                        limits.maxNestingDepth(),
+                        limits.maxNameBytes(),
+                        limits.maxBriefcaseBytes(),
+                        limits.handlerTimeoutMs(),
+                        limits.maxOutboxBytes())
+                .map(Object::toString)
+                .toList();
+    }
+
+    static WorkerOptions parseArguments(String[] arguments) {
+        Limits limits = new Limits(
+                Integer.parseInt(arguments[4]),
+                Integer.parseInt(arguments[5]),
+                Integer.parseInt(arguments[6]),
+                Integer.parseInt(arguments[7]),
+                Integer.parseInt(arguments[8]),
+                0,
+                Long.parseLong(arguments[9]),
+                0);
+        return new WorkerOptions(
+                Path.of(arguments[0]),
+                Path.of(arguments[1]),
+                Integer.parseInt(arguments[2]),
+                Integer.parseInt(arguments[3]),
+                limits);
+    }
+}

@@ -1,0 +1,127 @@
+package io.postrider.script.v8;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.value.ValueReader;
+import io.postrider.protocol.value.ValueTag;
+import io.postrider.script.effect.ControlEffects;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * What a node and its worker process exchange. Each connection has one isolate, and runs one request at a time. Fixed-width
+ * numbers are little-endian, other numbers are variable-length integers, and strings are encoded values.
+ *
+ * <p>A request is an int32 length, an int32 that is 1 if runs are preempted, and that many bytes for {@code binding/main.js}:
+ *
+ * <ol>
+ *   <li>six int32: the task count, the first task to run, a task's time slice in ticks, 1 if each task must be announced
+ *       by a {@link Frame#PROGRESS}, the position of the records, and the position of the commands
+ *   <li>for each task: int32 slot or -1 to skip it, int8 handler, int8 mustCommit, two unused bytes, int32 run count,
+ *       int32 position of its first record or timer name, and float64 first offset or time
+ *   <li>timer names, message records and {@link Command}s
+ * </ol>
+ */
+public final class WorkerProtocol {
+    public static final int REQUEST_HEADER_BYTES = 24;
+    public static final int TASK_BYTES = 24;
+    public static final int TICK_MS = 8;
+
+    /** The line on standard output with which a process reports that it accepts connections. */
+    public static final String READY_LINE = "ready";
+
+    /** The line with which a process asks to be replaced, because one of its threads cannot be stopped. */
+    public static final String STUCK_LINE = "stuck";
+
+    private static final Item[] ITEMS = Item.values();
+
+    /** Applies before the tasks run. Code and definitions are numbered in their order since they were last forgotten. */
+    public enum Command {
+        /** The node, machine and site. */
+        LOCATION,
+        /** Source text, and whether it is a controller. */
+        CODE,
+        /** A code number, params and a timeout. */
+        DEFINITION,
+        FORGET_CODE,
+        FORGET_DEFINITIONS,
+        /** A slot. */
+        UNLOAD,
+        /** A slot, a definition number, a mailbox name and a {@link BriefcaseForm}. */
+        LOAD
+    }
+
+    /** Follows the int32 length of a frame from the worker. */
+    public enum Frame {
+        /** Ends the request: its int32 duration in ms, and for each task with a result, its effects and then that result, as {@link Item}s. */
+        RESULTS,
+        /** The index and completed count of the running task, which is blamed if the process exits. */
+        PROGRESS,
+        /** Like {@link #PROGRESS}, for a task whose code is slow. */
+        SLOW_CODE,
+        /** Like {@link #PROGRESS}, and a reason. The task has cost the isolate, and the connection ends. */
+        ABORTED
+    }
+
+    /** An effect, which starts with a string, or a result, which starts with a task index and a completed count. */
+    public enum Item {
+        SEND,
+        SET_TIMER,
+        CANCEL_TIMER,
+        LOG,
+        /** The input of {@link ControlEffects#parseCall}. */
+        CONTROL,
+        /** Has a {@link BriefcaseForm}. Pages are followed by the briefcase's byte count and page count. */
+        COMMITTED,
+        UNCOMMITTED,
+        DEFERRED,
+        PREEMPTED,
+        EVICTED,
+        /** Has a message and a stack. */
+        FAILED
+    }
+
+    /** Pages are a count, and an id and bytes for each. A deleted page has no bytes. */
+    public enum BriefcaseForm {
+        NONE,
+        WHOLE,
+        ALL_PAGES,
+        CHANGED_PAGES
+    }
+
+    private WorkerProtocol() {}
+
+    public static Item readItem(ByteReader input) {
+        return ITEMS[input.readByte()];
+    }
+
+    public static Effect readEffect(Item item, ByteReader input) {
+        String name = readString(input);
+        return switch (item) {
+            case SEND -> new Effect.Send(name, readSizedValue(input));
+            case SET_TIMER -> new Effect.SetTimer(name, input.readVarLong(), input.readBoolean());
+            case CANCEL_TIMER -> new Effect.CancelTimer(name);
+            case LOG -> new Effect.Log(name);
+            default -> ControlEffects.parseCall(name, Slice.of(readSizedValue(input)));
+        };
+    }
+
+    public static String readString(ByteReader input) {
+        int start = input.getPosition();
+        boolean isLatin1 = input.readByte() == ValueTag.LATIN1;
+        int length = input.readVarInt();
+        int contentStart = input.skip(length);
+        return isLatin1
+                ? new String(input.getArray(), contentStart, length, StandardCharsets.ISO_8859_1)
+                : new ValueReader()
+                        .reset(input.getArray(), start, input.getPosition() - start)
+                        .readString();
+    }
+
+    /** Reads an int32 length and that many bytes. */
+    public static byte[] readSizedValue(ByteReader input) {
+        int start = input.skip(input.readInt());
+        return Arrays.copyOfRange(input.getArray(), start, input.getPosition());
+    }
+}

@@ -1,0 +1,164 @@
+import { Encoder, InvalidValue } from './encoder.js';
+import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, Integrity, Tag } from './format.js';
+import { opaqueObjects } from './intrinsics.js';
+
+/** @import { Definition } from './definitions.js' */
+
+/** A bundle marks the classes that have private fields, which no codec can read. */
+const PRIVATE_FIELDS = Symbol.for('postrider.private');
+
+/** Listing the keys of a typed array creates a string for each element. */
+const MAX_CHECKED_VIEW_BYTES = 256;
+
+const BUILT_IN_PROTOTYPES = new Set([
+  null,
+  ...[Object, Array, Map, Set, Date, ...BINARY_TYPES, ...ERROR_TYPES].map((type) => type.prototype),
+]);
+
+/** @type {(object: object) => number} */
+export function getIntegrity(object) {
+  if (Object.isExtensible(object)) return Integrity.EXTENSIBLE;
+  if (ArrayBuffer.isView(object) || !Object.isSealed(object)) return Integrity.NON_EXTENSIBLE;
+  const hasWritableLength = Array.isArray(object) && Object.getOwnPropertyDescriptor(object, 'length')?.writable;
+  return Object.isFrozen(object) && !hasWritableLength ? Integrity.FROZEN : Integrity.SEALED;
+}
+
+/** @type {(key: PropertyKey) => InvalidValue} */
+function createPropertyError(key) {
+  return new InvalidValue(`its property '${String(key)}' is not an ordinary data property of a plain object`);
+}
+
+/** Encodes a briefcase as one value. Decoding restores the same object graph; what it could not restore is refused. */
+export class BriefcaseEncoder extends Encoder {
+  limitName = 'maxBriefcaseBytes';
+  /** @type {Definition} Set before each use. */
+  definition = /** @type {any} */ (null);
+
+  /** @param {any} object @param {number} depth */
+  writeObject(object, depth) {
+    const position = this.positions?.get(object);
+    if (position === undefined) {
+      if (!this.writeConstant(object)) this.writeInline(object, depth);
+    } else if (position >= 0) this.writeReference(position);
+    else {
+      this.writeViewHeader(ArrayBuffer, 0, object.byteLength);
+      this.writeReference(~position);
+    }
+  }
+
+  /** Returns false if `object` is not a constant. @param {object} object */
+  writeConstant(object) {
+    const table = this.definition.findTableOfObject(object);
+    if (table === undefined) return false;
+    const content = table.getContent(object);
+    this.checkSize(content.length);
+    this.writeIdAttribute(Attribute.CONSTANT, object);
+    this.output.writeRaw(content);
+    return true;
+  }
+
+  /** @param {number} attribute @param {object} constant */
+  writeIdAttribute(attribute, constant) {
+    const { output } = this;
+    const id = this.definition.findTableOfObject(constant)?.idsByObject.get(constant) ?? '';
+    const start = output.position;
+    output.writeString(id);
+    const idBytes = output.position - start;
+    output.position = start;
+    output.writeHeader(Tag.ATTRIBUTE, 1 + idBytes);
+    output.writeByte(attribute);
+    output.writeString(id);
+  }
+
+  /** @param {any} object @param {number} depth */
+  writeInline(object, depth) {
+    const base = this.inspectObject(object);
+    this.writeAttributes(getIntegrity(object), Object.getPrototypeOf(object), base);
+    this.positions?.set(object, this.output.position);
+    this.writeContent(object, base, depth);
+  }
+
+  /** @param {number} integrity @param {any} prototype @param {object | null} base */
+  writeAttributes(integrity, prototype, base) {
+    if (integrity !== Integrity.EXTENSIBLE) {
+      this.output.writeHeader(Tag.ATTRIBUTE, 2);
+      this.output.writeHeader(Attribute.INTEGRITY, integrity);
+    }
+    if (prototype !== base) this.writeIdAttribute(Attribute.PROTOTYPE, prototype);
+  }
+
+  /** Checks that `object` can be restored, and returns its nearest built-in prototype. @param {any} object @returns {object | null} */
+  inspectObject(object) {
+    if (typeof object === 'function' || opaqueObjects.has(object)) {
+      throw new InvalidValue(`it is ${opaqueObjects.get(object) ?? 'a function'}`);
+    }
+    let base = Object.getPrototypeOf(object);
+    for (; base !== Object.prototype && !BUILT_IN_PROTOTYPES.has(base); base = Object.getPrototypeOf(base)) {
+      if (this.definition.findTableOfObject(base) === undefined) throw new InvalidValue(`it is ${describeValue(object)}`);
+      if (PRIVATE_FIELDS in object) throw new InvalidValue(`it is ${describeValue(object)}, which has private fields`);
+    }
+    const symbols = Object.getOwnPropertySymbols(object);
+    if (symbols.length > 0) throw createPropertyError(symbols[0]);
+    if (base === Object.prototype || base === null) this.checkDescriptors(object);
+    else if (!(object instanceof Error)) this.checkNamedKeys(object);
+    return base;
+  }
+
+  /** @param {object} object */
+  checkDescriptors(object) {
+    const integrity = getIntegrity(object);
+    for (const key of Object.getOwnPropertyNames(object)) {
+      const { enumerable, writable, configurable } = /** @type {PropertyDescriptor} */ (Object.getOwnPropertyDescriptor(object, key));
+      if (!enumerable || writable !== integrity < Integrity.FROZEN || configurable !== integrity < Integrity.SEALED) {
+        throw createPropertyError(key);
+      }
+    }
+  }
+
+  /** Named keys follow the indexes, so the last key shows whether there is one. @param {object} object */
+  checkNamedKeys(object) {
+    const isView = ArrayBuffer.isView(object);
+    if (isView && object.byteLength > MAX_CHECKED_VIEW_BYTES) return;
+    const lastKey = Object.keys(object).at(-1);
+    if (lastKey !== undefined && !((isView || Array.isArray(object)) && String(Number(lastKey) >>> 0) === lastKey)) {
+      throw createPropertyError(lastKey);
+    }
+  }
+
+  /** @param {any} object @param {any} type @param {number} depth */
+  writeBinary(object, type, depth) {
+    const buffer = type === ArrayBuffer ? object : object.buffer;
+    this.checkBuffer(buffer);
+    if (buffer === object) super.writeBinary(object, type, depth);
+    else if (object.byteLength === buffer.byteLength && this.canEmbedBuffer(buffer)) {
+      // The complement marks a position that holds a view of the buffer.
+      this.positions?.set(buffer, ~this.output.position);
+      super.writeBinary(object, type, depth);
+    } else {
+      this.writeViewHeader(type, object.byteOffset, object.length ?? object.byteLength);
+      this.writeObject(buffer, depth);
+    }
+  }
+
+  /** @param {ArrayBuffer} buffer */
+  checkBuffer(buffer) {
+    if (buffer.resizable || buffer.detached) throw new InvalidValue('its buffer is resizable or detached');
+  }
+
+  /** @param {ArrayBuffer} buffer */
+  canEmbedBuffer(buffer) {
+    return Object.isExtensible(buffer) && !this.positions?.has(buffer);
+  }
+
+  /** @param {any} type @param {number} byteOffset @param {number} elementCount */
+  writeViewHeader(type, byteOffset, elementCount) {
+    this.output.writeHeader(Tag.VIEW, BINARY_TYPES.indexOf(type));
+    this.output.writeVarInt(byteOffset);
+    this.output.writeVarInt(elementCount);
+  }
+
+  /** @param {Error} error */
+  listErrorKeys(error) {
+    return Object.getOwnPropertyNames(error);
+  }
+}

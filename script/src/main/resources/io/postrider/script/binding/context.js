@@ -1,0 +1,197 @@
+// The `ctx` argument. One object serves all runs: a handler has nowhere to retain it.
+import { controlWords, host, limits, Word } from './control.js';
+import { Encoder } from './encoder.js';
+import { describeValue, isObject } from './format.js';
+import { opaqueObjects } from './intrinsics.js';
+import { displayValue, printSource } from './printer.js';
+import { Item, output as sharedOutput } from './protocol.js';
+
+/** @import { Slot } from './slot.js' */
+
+/** The estimated size of an effect on a node, without its names and values. */
+const EFFECT_OVERHEAD_BYTES = 64;
+/** Room for the levels that enclose params in the arguments of a control effect. */
+const ARGUMENT_DEPTH = 5;
+
+const { SEND, SET_TIMER, CANCEL_TIMER } = Item;
+const { maxNameBytes, maxOutboxBytes } = limits;
+const output = sharedOutput;
+const bodyEncoder = new Encoder(limits.maxMessageBytes, limits.maxNestingDepth, output);
+const argumentEncoder = new Encoder(maxOutboxBytes, limits.maxNestingDepth + ARGUMENT_DEPTH, output);
+argumentEncoder.limitName = 'maxOutboxBytes';
+
+/** The state of the current task. */
+class TaskState {
+  /** @type {Slot} */
+  slot = /** @type {any} */ (null);
+  nowMs = 0.5;
+  location = { node: '', machine: '', site: '' };
+  /** The end of the last complete effect. A call that throws leaves bytes beyond it. */
+  effectsEnd = 0;
+  effectBytes = 0;
+  runStartEffectBytes = 0;
+  needsCommit = false;
+  isEncoding = false;
+  /** @type {string | null} The name of the last effect, if that set a timer that does not repeat. */
+  lastTimerName = null;
+  lastTimerDelayMs = 0.5;
+  /** @type {Set<string> | null} The timers whose expirations follow in the task. */
+  laterTimerNames = null;
+  hasChangedLaterTimer = false;
+
+  /** @param {Slot} slot */
+  beginTask(slot) {
+    this.slot = slot;
+    this.effectsEnd = output.position;
+    this.effectBytes = 0;
+    this.runStartEffectBytes = 0;
+    this.needsCommit = false;
+    this.isEncoding = false;
+    this.lastTimerName = null;
+    this.laterTimerNames = null;
+    this.hasChangedLaterTimer = false;
+  }
+}
+
+const task = new TaskState();
+export const taskState = task;
+
+/** @type {(name: string, value: unknown, expected: string) => TypeError} */
+const createTypeError = (name, value, expected) => new TypeError(`${name} is ${describeValue(value)}; expected ${expected}`);
+
+/** @type {(name: string) => boolean} Returns true only for a name that needs no further check. */
+function isSimpleName(name) {
+  for (let index = 0; index < name.length; index++) {
+    const code = name.charCodeAt(index);
+    if (code > 127 || code === 42) return false;
+  }
+  return name.length > 0 && name.length <= maxNameBytes;
+}
+
+/** @type {(item: number, parameterName: string, text: unknown) => void} */
+function beginEffect(item, parameterName, text) {
+  if (typeof text !== 'string') throw createTypeError(parameterName, text, 'a string');
+  if (task.isEncoding) throw new TypeError('a getter of a value that is being sent cannot have effects');
+  output.position = task.effectsEnd;
+  output.writeByte(item);
+  output.writeString(text);
+}
+
+/** @type {(encoder: Encoder, subject: string, value: unknown) => void} */
+function writeSizedValue(encoder, subject, value) {
+  const start = output.reserve(4) + 4;
+  task.isEncoding = true;
+  try {
+    encoder.appendValue(subject, value);
+  } finally {
+    task.isEncoding = false;
+  }
+  output.view.setInt32(start - 4, output.position - start, true);
+}
+
+/** Throws if the worker's validator refuses the effect that is being written. */
+function checkEffect() {
+  controlWords[Word.OUTPUT_VERSION] = output.version;
+  const problem = host.checkEffect(task.effectsEnd, output.position);
+  if (problem !== null) throw new (problem.startsWith('RangeError') ? RangeError : TypeError)(problem.slice(problem.indexOf(' ') + 1));
+}
+
+/** @param {boolean} isKnownValid */
+function endEffect(isKnownValid) {
+  if (!isKnownValid) checkEffect();
+  const effectBytes = task.effectBytes + EFFECT_OVERHEAD_BYTES + output.position - task.effectsEnd;
+  if (effectBytes - task.runStartEffectBytes > maxOutboxBytes) {
+    throw new RangeError(`the effects of this run have ${effectBytes - task.runStartEffectBytes} bytes; maxOutboxBytes is ${maxOutboxBytes}`);
+  }
+  task.effectBytes = effectBytes;
+  task.effectsEnd = output.position;
+  task.lastTimerName = null;
+}
+
+/** @param {string} name */
+function endTimerEffect(name) {
+  if (task.laterTimerNames?.has(name)) task.hasChangedLaterTimer = true;
+}
+
+/** The node converts the arguments, so that their rules exist once. @param {string} method @param {unknown[]} values */
+function addControlEffect(method, values) {
+  beginEffect(Item.CONTROL, 'method', method);
+  writeSizedValue(argumentEncoder, 'arguments', values);
+  endEffect(false);
+  if (method !== 'setTimer') task.needsCommit = true;
+}
+
+/** @type {Record<string, (...values: any[]) => void>} */
+const methods = {
+  send(mailbox, body) {
+    beginEffect(SEND, 'mailbox', mailbox);
+    writeSizedValue(bodyEncoder, 'body', body);
+    endEffect(isSimpleName(mailbox));
+    task.needsCommit = true;
+  },
+  setTimer(name, delayMs, options) {
+    const isSimple = options === undefined || (typeof options?.repeat === 'boolean' && Object.keys(options).length === 1);
+    if (!isSimple || typeof delayMs !== 'number' || !(delayMs >= 0 && delayMs <= 0xffffffff)) {
+      addControlEffect('setTimer', [name, delayMs, options]);
+    } else if (name === null || options !== undefined || name !== task.lastTimerName || delayMs !== task.lastTimerDelayMs) {
+      const isRepeating = options?.repeat === true;
+      beginEffect(SET_TIMER, 'name', name);
+      output.writeVarInt(Math.ceil(delayMs));
+      output.writeByte(isRepeating ? 1 : 0);
+      endEffect(isSimpleName(name) && (delayMs > 0 || !isRepeating));
+      task.lastTimerName = isRepeating ? null : name;
+      task.lastTimerDelayMs = delayMs;
+    }
+    endTimerEffect(name);
+  },
+  cancelTimer(name) {
+    beginEffect(CANCEL_TIMER, 'name', name);
+    endEffect(isSimpleName(name));
+    endTimerEffect(name);
+  },
+  log(...values) {
+    const text = values.map((value) => displayValue(value)).join(' ');
+    beginEffect(Item.LOG, 'text', text);
+    endEffect(text.length <= limits.maxMessageBytes);
+    task.needsCommit = true;
+  },
+  moveMailbox(...values) {
+    addControlEffect('moveMailbox', isObject(values[0]) ? [task.slot.mailbox, ...values] : values);
+  },
+  // An undefined name is an error, so that a missing property cannot delete this mailbox.
+  deleteMailbox(...values) {
+    addControlEffect('deleteMailbox', values.length === 0 ? [task.slot.mailbox] : values);
+  },
+  createMailbox(name, options) {
+    const hasObject = isObject(options?.controller);
+    addControlEffect('createMailbox', [name, hasObject ? { ...options, controller: printSource('controller', options.controller) } : options]);
+  },
+  attachGroup: (...values) => addControlEffect('attachGroup', values),
+  detachGroup: (...values) => addControlEffect('detachGroup', values),
+};
+
+export const context = {
+  get briefcase() {
+    return task.slot.briefcase;
+  },
+  set briefcase(value) {
+    task.slot.briefcase = value;
+  },
+  get params() {
+    return task.slot.definition.params;
+  },
+  get mailbox() {
+    return task.slot.mailbox;
+  },
+  get nowMs() {
+    return task.nowMs;
+  },
+  /** A new object each time, so a handler can keep and change it like any other value. */
+  get location() {
+    return { ...task.location };
+  },
+};
+
+for (const { get, set } of Object.values(Object.getOwnPropertyDescriptors(context))) [get, set].forEach(Object.freeze);
+for (const [name, method] of Object.entries(methods)) Object.defineProperty(context, name, { value: Object.freeze(method) });
+opaqueObjects.set(Object.freeze(context), 'ctx, which is valid only during its run');

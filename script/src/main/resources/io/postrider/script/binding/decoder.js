@@ -1,0 +1,249 @@
+import { ByteReader, RangeCache } from './byte-reader.js';
+import { BINARY_TYPES, defineValue, ERROR_TYPES, MAX_DEPTH, Tag } from './format.js';
+
+const { INT32, FLOAT64, LATIN1, OBJECT, ARRAY, BYTES, HOLE, SMALL_INTEGER } = Tag;
+const MAX_CACHED_KEY_BLOCK_BYTES = 512;
+const USES_BEFORE_COMPILATION = 32;
+const createFunction = Function;
+
+/** Ends the first pass over a value that has references. */
+const REFERENCE_FOUND = Symbol('reference found');
+
+/** @typedef {{keys: string[], useCount: number, read: ((decoder: Decoder, depth: number) => object) | null}} Shape */
+
+/** @type {RangeCache<Shape>} */
+const shapes = new RangeCache(9, MAX_CACHED_KEY_BLOCK_BYTES, (reader, start, length) => {
+  const keys = [];
+  for (reader.position = start; reader.position < start + length; ) keys.push(reader.readString());
+  if (reader.position !== start + length) throw new TypeError('key block is truncated');
+  return { keys, useCount: 0, read: null };
+});
+
+/** @type {(keys: string[]) => any} An object literal allocates its final layout at once. */
+function compileShape(keys) {
+  const fields = keys.map((key) => `${key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)}: decoder.readValue(depth)`);
+  return createFunction('decoder', 'depth', `return {${fields}}`);
+}
+
+/** Decodes bodies and params. It skips attributes, and throws a TypeError or RangeError for invalid input. */
+export class Decoder extends ByteReader {
+  /** @type {Map<number, any> | null} Objects by position. References are rare, so only a second pass records them. */
+  targets = null;
+
+  /** Decodes a range that is exactly one value. @param {number} start @param {number} end @returns {any} */
+  decode(start, end) {
+    this.position = start;
+    this.limit = end;
+    this.targets = null;
+    let value;
+    try {
+      value = this.readValue(0);
+    } catch (error) {
+      value = this.repeatWithTargets(error, start, () => this.readValue(0));
+    }
+    if (this.position !== end) throw new TypeError(`value has ${this.position - start} bytes; expected ${end - start}`);
+    return value;
+  }
+
+  /** Calls `read`, which reads any number of values. @template T @param {() => T} read */
+  readWithReferences(read) {
+    const start = this.position;
+    try {
+      return read();
+    } catch (error) {
+      return this.repeatWithTargets(error, start, read);
+    }
+  }
+
+  /** @template T @param {unknown} error @param {number} start @param {() => T} read */
+  repeatWithTargets(error, start, read) {
+    if (error !== REFERENCE_FOUND) throw error;
+    this.position = start;
+    this.targets = new Map();
+    const result = read();
+    this.targets = null;
+    return result;
+  }
+
+  /** @param {number} depth @returns {any} */
+  readValue(depth) {
+    const tag = this.bytes[this.position++];
+    if (tag >= SMALL_INTEGER) return tag - SMALL_INTEGER;
+    if (tag === INT32) return this.readInt();
+    return tag === FLOAT64 ? this.readFloat() : this.readTaggedValue(tag, depth);
+  }
+
+  /** @param {number} tag @param {number} depth @returns {any} */
+  readTaggedValue(tag, depth) {
+    if (tag === LATIN1) return this.readLatin1();
+    const start = this.position - 1;
+    if (tag === OBJECT) return this.readObject(start, depth + 1);
+    if (tag === ARRAY) return this.readElements(this.addTarget(start, []), this.readCount(), depth + 1);
+    return tag === BYTES ? this.addTarget(start, this.readBytes()) : this.readRareValue(tag, start, depth);
+  }
+
+  /** @param {number} tag @param {number} start @param {number} depth @returns {any} */
+  readRareValue(tag, start, depth) {
+    switch (tag) {
+      case Tag.NULL:
+        return null;
+      case Tag.UNDEFINED:
+      case HOLE:
+        return undefined;
+      case Tag.FALSE:
+      case Tag.TRUE:
+        return tag === Tag.TRUE;
+      case Tag.UTF16:
+        return this.readUtf16();
+      case Tag.BIGINT:
+        return this.readBigInt();
+      case Tag.DATE:
+        return this.addTarget(start, new Date(this.readFloat()));
+      case Tag.SET:
+        return this.readSet(this.addTarget(start, new Set()), depth + 1);
+      case Tag.MAP:
+        return this.readMap(this.addTarget(start, new Map()), depth + 1);
+      case Tag.NULL_PROTOTYPE_OBJECT:
+        return this.readProperties(this.addTarget(start, Object.create(null)), this.readShape(depth + 1).keys, depth + 1);
+      case Tag.TYPED_ARRAY:
+        return this.addTarget(start, this.readTypedArray());
+      case Tag.VIEW:
+        return this.addTarget(start, this.readView(depth + 1));
+      case Tag.ERROR:
+        return this.readError(this.addTarget(start, new Error()), depth + 1);
+      case Tag.REFERENCE:
+        return this.readReference(start);
+      case Tag.ATTRIBUTE:
+        return this.readWithAttribute(depth);
+      default:
+        throw new TypeError(`unknown value tag ${tag}`);
+    }
+  }
+
+  /** @template T @param {number} start @param {T} object */
+  addTarget(start, object) {
+    if (this.targets !== null) this.targets.set(start, object);
+    return object;
+  }
+
+  /** @param {number} depth */
+  checkDepth(depth) {
+    if (depth > MAX_DEPTH) throw new RangeError(`value has a nesting depth above ${MAX_DEPTH}`);
+  }
+
+  /** @param {number} depth */
+  readShape(depth) {
+    this.checkDepth(depth);
+    const length = this.readCount();
+    this.position += length;
+    return shapes.get(this, this.position - length, length);
+  }
+
+  /** @param {number} start @param {number} depth */
+  readObject(start, depth) {
+    const shape = this.readShape(depth);
+    if (shape.read !== null && this.targets === null) return shape.read(this, depth);
+    if (++shape.useCount === USES_BEFORE_COMPILATION) shape.read = compileShape(shape.keys);
+    return this.readProperties(this.addTarget(start, {}), shape.keys, depth);
+  }
+
+  /** @param {any} object @param {string[]} keys @param {number} depth */
+  readProperties(object, keys, depth) {
+    for (const key of keys) {
+      if (key === '__proto__') defineValue(object, key, this.readValue(depth));
+      else object[key] = this.readValue(depth);
+    }
+    return object;
+  }
+
+  /** @param {unknown[]} array @param {number} count @param {number} depth */
+  readElements(array, count, depth) {
+    this.checkDepth(depth);
+    for (let index = 0; index < count; index++) {
+      if (this.bytes[this.position] === HOLE) {
+        this.position++;
+        array.length++;
+      } else array.push(this.readValue(depth));
+    }
+    return array;
+  }
+
+  /** @param {Set<unknown>} set @param {number} depth */
+  readSet(set, depth) {
+    this.checkDepth(depth);
+    for (let count = this.readCount(); count > 0; count--) set.add(this.readValue(depth));
+    return set;
+  }
+
+  /** @param {Map<unknown, unknown>} map @param {number} depth */
+  readMap(map, depth) {
+    this.checkDepth(depth);
+    for (let count = this.readCount(); count > 0; count--) map.set(this.readValue(depth), this.readValue(depth));
+    return map;
+  }
+
+  readBigInt() {
+    const digits = Array.from(this.readBytes(), (byte) => byte.toString(16).padStart(2, '0'));
+    if (digits.length === 0) throw new TypeError('invalid BigInt of 0 bytes');
+    return BigInt.asIntN(8 * digits.length, BigInt(`0x${digits.join('')}`));
+  }
+
+  readBinaryType() {
+    const index = this.readByte();
+    if (!(index < BINARY_TYPES.length)) throw new TypeError(`unknown typed array type ${index}`);
+    return BINARY_TYPES[index];
+  }
+
+  readTypedArray() {
+    const type = this.readBinaryType();
+    const { buffer } = this.readBytes();
+    return type === ArrayBuffer ? buffer : new type(buffer);
+  }
+
+  /** @param {number} depth */
+  readView(depth) {
+    this.checkDepth(depth);
+    const type = this.readBinaryType();
+    const byteOffset = this.readVarInt();
+    const elementCount = this.readVarInt();
+    const source = this.readValue(depth);
+    const buffer = ArrayBuffer.isView(source) ? source.buffer : source;
+    if (!(buffer instanceof ArrayBuffer)) throw new TypeError('view has no buffer');
+    return type === ArrayBuffer ? buffer : new type(buffer, byteOffset, elementCount);
+  }
+
+  /** @param {Error} error @param {number} depth */
+  readError(error, depth) {
+    const typeName = this.readString();
+    const hiddenKeyMask = this.readVarInt();
+    Object.setPrototypeOf(error, (ERROR_TYPES.find(({ name }) => name === typeName) ?? Error).prototype);
+    delete error.stack;
+    this.readShape(depth).keys.forEach((key, index) => {
+      defineValue(error, key, this.readValue(depth), index > 30 || ((hiddenKeyMask >> index) & 1) === 0);
+    });
+    return error;
+  }
+
+  /** @param {number} start */
+  readReference(start) {
+    if (this.targets === null) throw REFERENCE_FOUND;
+    const distance = this.readVarInt();
+    const target = this.targets.get(start - distance);
+    if (target === undefined) throw new TypeError(`no object starts ${distance} bytes before a reference`);
+    return target;
+  }
+
+  /** @param {number} depth @returns {any} */
+  readWithAttribute(depth) {
+    do this.skipContent();
+    while (this.readByte() === Tag.ATTRIBUTE);
+    this.position--;
+    return this.readValue(depth);
+  }
+
+  /** Skips a length and that many bytes. */
+  skipContent() {
+    const length = this.readCount();
+    this.position += length;
+  }
+}

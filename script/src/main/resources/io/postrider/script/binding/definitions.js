@@ -1,0 +1,122 @@
+import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
+import { callUntimed } from './control.js';
+import { Decoder } from './decoder.js';
+import { describeValue, isObject } from './format.js';
+import { DEFINITION_FILE } from './intrinsics.js';
+
+/** In the order of Handler.java. */
+const HANDLER_NAMES = ['onAttach', 'onMessage', 'onTimer', 'onArrival', 'onFailover', 'migrateBriefcase', 'onDetach'];
+export const Handler = Object.freeze({ ATTACH: 0, MESSAGE: 1, TIMER: 2, REPLACE: 5 });
+
+const GROUP_MEMBERS = { noun: 'handler', prefix: /^on[A-Z_]/, names: ['createBriefcase', ...HANDLER_NAMES] };
+const CONTROLLER_MEMBERS = {
+  noun: 'hook',
+  prefix: /^allow[A-Z_]/,
+  names: ['allowCreate', 'allowAttach', 'allowMove', 'allowArrival', 'allowSender', 'allowDetach', 'allowDelete', 'allowSubscribe'],
+};
+
+const evaluateScript = Reflect.get(globalThis, 'eval');
+
+/** A problem that is reported without the name of an error type. */
+export class Refusal {
+  /** @param {string} message @param {string} memberName */
+  constructor(message, memberName = '') {
+    this.message = message;
+    this.stack = memberName;
+  }
+}
+
+/** The source text of a group or controller, which is evaluated when a task first needs it. */
+export class Code {
+  static nextId = 1;
+  id = Code.nextId++;
+  /** The number of runs, modulo 2^30. */
+  runCount = 0;
+  /** @type {any} The value of the source text. */
+  object = null;
+  /** @type {(Function | undefined)[]} */
+  handlers = [];
+  /** @type {Map<object, boolean> | undefined} */
+  moduleObjects = undefined;
+  /** @type {ConstantTable | null} */
+  constants = null;
+
+  /** @param {string} source @param {boolean} isController */
+  constructor(source, isController) {
+    this.source = source;
+    this.isController = isController;
+  }
+
+  evaluate() {
+    const object = evaluateScript(`'use strict';(${this.source}\n)\n//# sourceURL=${DEFINITION_FILE}`);
+    if (!isObject(object)) throw new Refusal('the source text must be one object expression');
+    for (const [name, member] of Object.entries(object)) this.checkMember(name, member);
+    this.moduleObjects = Reflect.get(object, MODULE_OBJECTS);
+    if (this.moduleObjects === undefined) freezeDeeply('definition', object);
+    for (const [member, isReadOnly] of this.moduleObjects ?? []) {
+      if (isReadOnly) (ArrayBuffer.isView(member) ? Object.preventExtensions : Object.freeze)(member);
+    }
+    this.handlers = this.isController ? [undefined, callHook] : HANDLER_NAMES.map((name) => Reflect.get(object, name));
+    this.object = object;
+  }
+
+  /** @param {string} name @param {unknown} member */
+  checkMember(name, member) {
+    const { noun, prefix, names } = this.isController ? CONTROLLER_MEMBERS : GROUP_MEMBERS;
+    let problem;
+    if (typeof member !== 'function') {
+      if (names.includes(name) && member !== undefined) problem = `${noun} '${name}' is ${describeValue(member)}; expected a function`;
+    } else if (names.includes(name)) {
+      if (Object.getPrototypeOf(member) !== Function.prototype) problem = `${noun} '${name}' is a generator or an async function`;
+    } else if (prefix.test(name) || names.some((known) => known.toLowerCase() === name.toLowerCase())) {
+      problem = `unknown ${noun} '${name}'; expected one of ${names.join(', ')}`;
+    }
+    if (problem !== undefined) throw new Refusal(problem, name);
+  }
+}
+
+/**
+ * A controller runs as a group: the sender of a message names the hook, and a refusal is logged.
+ * @this {any} @param {{sender: string, body: unknown}} message @param {any} ctx
+ */
+function callHook({ sender: hook, body }, ctx) {
+  const result = typeof this[hook] === 'function' ? this[hook](body) : true;
+  if (result === true) return;
+  ctx.log(typeof result === 'string' && result !== '' ? result.slice(0, 4096) : `${hook} returned ${describeValue(result)}`);
+}
+
+/** Code with the params and options that some groups share. */
+export class Definition {
+  isEvaluated = false;
+  /** @type {any} */
+  params = null;
+  /** @type {ConstantTable | null} */
+  constants = null;
+
+  /** @param {Code} code @param {Uint8Array} encodedParams @param {number} timeoutMs */
+  constructor(code, encodedParams, timeoutMs) {
+    this.code = code;
+    this.encodedParams = encodedParams;
+    this.timeoutMs = timeoutMs;
+  }
+
+  evaluate() {
+    if (this.code.object === null) this.code.evaluate();
+    this.params = freezeDeeply('params', new Decoder(this.encodedParams).decode(0, this.encodedParams.length));
+    this.isEvaluated = true;
+  }
+
+  /** Returns the table that has `object`, if it is a constant or a part of the params. @param {object} object */
+  findTableOfObject(object) {
+    if (Object.isExtensible(object) && !this.code.moduleObjects?.has(object)) return undefined;
+    return [this.getTableOfId('this'), this.getTableOfId('params')].find((table) => table.idsByObject.has(object));
+  }
+
+  /** Most briefcases hold no constant, so a table is built at its first use. @param {string} id @returns {ConstantTable} */
+  getTableOfId(id) {
+    const isParam = id.startsWith('params');
+    const owner = isParam ? this : this.code;
+    owner.constants ??= callUntimed(() => (isParam ? new ConstantTable('params', this.params) : new ConstantTable('this', this.code.object)));
+    return owner.constants;
+  }
+}

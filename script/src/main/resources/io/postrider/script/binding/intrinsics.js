@@ -1,0 +1,164 @@
+// Removes the globals that handlers must not use, and makes all other built-in objects immutable.
+import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
+import { Decoder } from './decoder.js';
+import { Encoder } from './encoder.js';
+import { defineValue, ERROR_TYPES, isObject, MAX_DEPTH } from './format.js';
+import { TextDecoder, TextEncoder } from './text-encoding.js';
+
+/** The file name of a definition in stack traces. */
+export const DEFINITION_FILE = 'definition';
+const MAX_FRAME_COUNT = 10;
+
+/** None of these holds state, schedules jobs or reaches the host. */
+const GLOBAL_NAMES = `globalThis undefined NaN Infinity Object Function Array String Number Boolean Symbol BigInt Date RegExp
+Map Set WeakMap WeakSet Iterator Math JSON Reflect Proxy Error AggregateError EvalError RangeError ReferenceError
+SyntaxError TypeError URIError ArrayBuffer DataView Int8Array Uint8Array Uint8ClampedArray Int16Array Uint16Array
+Int32Array Uint32Array Float16Array Float32Array Float64Array BigInt64Array BigUint64Array isFinite isNaN parseFloat
+parseInt decodeURI decodeURIComponent encodeURI encodeURIComponent`.split(/\s/);
+
+/** @type {WeakMap<object, string>} Descriptions of the objects that look like data but cannot be stored. */
+export const opaqueObjects = new WeakMap();
+
+/** @type {(value: unknown) => unknown} */
+export function structuredClone(value) {
+  const encoder = new Encoder(Number.POSITIVE_INFINITY, MAX_DEPTH);
+  encoder.writeRoot('value', value, new Map());
+  return new Decoder(encoder.output.bytes).decode(0, encoder.output.position);
+}
+
+/** @type {(error: Error, frames: any[]) => string} Omits the frames of the binding. */
+function prepareStackTrace(error, frames) {
+  const lines = frames
+    .filter((frame) => frame.getScriptNameOrSourceURL() === DEFINITION_FILE)
+    .slice(0, MAX_FRAME_COUNT)
+    .map((frame) => `    at ${frame.getFunctionName() ?? ''} (${DEFINITION_FILE}:${frame.getLineNumber()})`);
+  return [Error.prototype.toString.call(error), ...lines].join('\n');
+}
+
+/** Returns a Proxy constructor that records its results, because nothing else distinguishes a proxy from its target. */
+function createProxyConstructor() {
+  const { revocable } = Proxy;
+  replaceMembers(Proxy, {
+    revocable(/** @type {object} */ target, /** @type {object} */ traps) {
+      const result = revocable(target, traps);
+      opaqueObjects.set(result.proxy, 'a Proxy');
+      return result;
+    },
+  });
+  return new Proxy(Proxy, {
+    construct(type, [target, traps]) {
+      const proxy = new type(target, traps);
+      opaqueObjects.set(proxy, 'a Proxy');
+      return proxy;
+    },
+  });
+}
+
+/** Replaces the constructor of `sample`, which would compile source text. @param {Function} sample */
+function disableCompilation(sample) {
+  const prototype = Object.getPrototypeOf(sample);
+  function refuseCompilation() {
+    throw new EvalError('handlers cannot compile source text');
+  }
+  Object.defineProperties(refuseCompilation, { name: { value: prototype.constructor.name }, prototype: { value: prototype } });
+  Object.defineProperty(prototype, 'constructor', { value: refuseCompilation });
+}
+
+/**
+ * An assignment fails if it would shadow a read-only inherited property. An accessor lets it succeed.
+ * @type {(prototype: any, keys: string[]) => unknown[]} Returns the values of the properties.
+ */
+function allowShadowing(prototype, keys) {
+  return keys
+    .filter((key) => Object.getOwnPropertyDescriptor(prototype, key)?.writable)
+    .map((key) => {
+      const value = prototype[key];
+      Object.defineProperty(prototype, key, {
+        get: () => value,
+        set(newValue) {
+          defineValue(this, key, newValue);
+        },
+      });
+      return value;
+    });
+}
+
+/**
+ * V8 leaves its fast paths for all arrays if Object.prototype or Array.prototype is frozen, or if
+ * Array.prototype.constructor is redefined. So that one property stays writable; see `checkIntrinsics`.
+ * @param {object} object
+ */
+function makeImmutable(object) {
+  if (object === Array.prototype) {
+    for (const key of Reflect.ownKeys(object)) {
+      const isData = 'value' in (Object.getOwnPropertyDescriptor(object, key) ?? {});
+      if (isData && key !== 'constructor') Object.defineProperty(object, key, { writable: false });
+    }
+    // A deletion makes V8 restore the prototype's fast layout.
+    defineValue(object, 'temporary', 0);
+    Reflect.deleteProperty(object, 'temporary');
+  }
+  if (object === Array.prototype || object === Object.prototype) Object.seal(object);
+  else Object.freeze(object);
+}
+
+/** Throws, after it has reverted the change, if a run has assigned the one writable property of the built-ins. */
+export function checkIntrinsics() {
+  if (Array.prototype.constructor === Array) return;
+  Array.prototype.constructor = Array;
+  throw new TypeError('Array.prototype.constructor is read-only');
+}
+
+export function restrictGlobals() {
+  const functionSamples = [() => {}, function* () {}, async () => {}, async function* () {}];
+  for (const name of Object.getOwnPropertyNames(globalThis)) {
+    if (!GLOBAL_NAMES.includes(name)) Reflect.deleteProperty(globalThis, name);
+  }
+  // These hold the last match of any group.
+  for (const [name, { get }] of Object.entries(Object.getOwnPropertyDescriptors(RegExp))) {
+    if (get !== undefined) Reflect.deleteProperty(RegExp, name);
+  }
+  Reflect.deleteProperty(Array, 'fromAsync');
+  Reflect.deleteProperty(RegExp.prototype, 'compile');
+  for (const name of ['transferToImmutable', 'sliceToImmutable']) Reflect.deleteProperty(ArrayBuffer.prototype, name);
+  functionSamples.forEach(disableCompilation);
+  replaceMembers(globalThis, {
+    Function: Function.prototype.constructor,
+    Proxy: createProxyConstructor(),
+    TextEncoder,
+    TextDecoder,
+    structuredClone,
+  });
+  replaceMembers(Error, { prepareStackTrace, stackTraceLimit: 2 * MAX_FRAME_COUNT });
+  replaceCollectionMethods();
+  for (const name of Object.getOwnPropertyNames(Date.prototype).filter((key) => key.startsWith('set'))) {
+    const mutator = Reflect.get(Date.prototype, name);
+    replaceMembers(Date.prototype, {
+      [name](/** @type {unknown[]} */ ...values) {
+        checkMutable(this, name, Date);
+        return mutator.apply(this, values);
+      },
+    });
+  }
+  // No property of the global object leads to the prototypes of these iterators.
+  const iterators = [[].values(), ''[Symbol.iterator](), ''.matchAll(/a/g), new Map().values(), new Set().values(), [].values().drop(0), Iterator.from(/** @type {any} */ ({ next() {} }))];
+  const objects = new Set([
+    globalThis,
+    functionSamples,
+    iterators,
+    allowShadowing(Object.prototype, Object.getOwnPropertyNames(Object.prototype)),
+    allowShadowing(Function.prototype, ['constructor', 'toString']),
+    allowShadowing(Array.prototype, ['toString']),
+    ERROR_TYPES.map((type) => allowShadowing(type.prototype, ['constructor', 'name', 'message', 'toString'])),
+  ]);
+  for (const object of objects) {
+    if (!isObject(object)) continue;
+    makeImmutable(object);
+    objects.add(Object.getPrototypeOf(object));
+    for (const key of Reflect.ownKeys(object)) {
+      const { value, get, set } = /** @type {any} */ (Object.getOwnPropertyDescriptor(object, key));
+      if (isObject(value)) objects.add(value);
+      else if (get !== undefined) objects.add(get).add(set);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+// The entry points that Isolate.java calls. WorkerProtocol.java documents the request and the results.
+import { taskState } from './context.js';
+import { beginStep, controlWords, host, limits, Phase, Word } from './control.js';
+import { Decoder } from './decoder.js';
+import { Code, Definition, Handler, Refusal } from './definitions.js';
+import { restrictGlobals } from './intrinsics.js';
+import { displayValue } from './printer.js';
+import { Command, Item, output as sharedOutput } from './protocol.js';
+import { runEvent, runExpirations, runMessages } from './runs.js';
+import { resetEncoders, Slot } from './slot.js';
+
+const HEADER_BYTES = 24;
+const TASK_BYTES = 24;
+const MAX_FAILURE_LENGTH = 4096;
+/** A batch starts no task after this many time slices of a task. */
+const BATCH_SLICE_COUNT = 2;
+
+const { TASK_INDEX, COMPLETED_COUNT, TIMEOUT_MS, CODE_ID, CODE_RUN_COUNT, TICK_COUNT, SLOW_CODE_ID } = Word;
+const { ATTACH, MESSAGE, TIMER } = Handler;
+const { RUNTIME, COMMIT } = Phase;
+const words = controlWords;
+const output = sharedOutput;
+const task = taskState;
+
+/** @type {(Slot | null)[]} */
+const slots = [];
+/** @type {Code[]} */
+let codes = [];
+/** @type {Definition[]} */
+let definitions = [];
+
+const batch = {
+  input: new Decoder(new Uint8Array(0)),
+  taskCount: 0,
+  firstTaskIndex: 0,
+  taskTicks: 0,
+  endTick: 0,
+  announcesTasks: false,
+  recordsPosition: 0,
+  /** The end of the results of the tasks before the current one. */
+  resultsEnd: 0,
+};
+
+/** @param {Decoder} input */
+function applyCommand(input) {
+  const command = input.readByte();
+  if (command === Command.LOAD || command === Command.UNLOAD) {
+    const index = input.readVarInt();
+    while (slots.length <= index) slots.push(null);
+    slots[index] = command === Command.LOAD ? new Slot(definitions[input.readVarInt()], input.readString()) : null;
+    slots[index]?.loadBriefcase(input);
+  } else if (command === Command.DEFINITION) {
+    definitions.push(new Definition(codes[input.readVarInt()], input.readBytes(), input.readVarInt()));
+  } else if (command === Command.CODE) codes.push(new Code(input.readString(), input.readByte() !== 0));
+  else if (command === Command.FORGET_DEFINITIONS) definitions = [];
+  else if (command === Command.FORGET_CODE) codes = [];
+  else task.location = { node: input.readString(), machine: input.readString(), site: input.readString() };
+}
+
+/** @param {number} item */
+function writeResult(item) {
+  output.writeHeader(item, words[TASK_INDEX]);
+  output.writeVarInt(words[COMPLETED_COUNT]);
+}
+
+/** @param {Slot} slot @param {number} taskPosition */
+function runTask(slot, taskPosition) {
+  const { input } = batch;
+  const { view } = input;
+  const { definition } = slot;
+  const { code } = definition;
+  const handlerIndex = view.getUint8(taskPosition + 4);
+  const runCount = view.getInt32(taskPosition + 8, true);
+  if (batch.announcesTasks) host.announceTask();
+  if (!definition.isEvaluated) {
+    words[TIMEOUT_MS] = Math.max(definition.timeoutMs, limits.handlerTimeoutMs);
+    beginStep(Phase.EVALUATE);
+    definition.evaluate();
+  }
+  words[TIMEOUT_MS] = definition.timeoutMs;
+  words[CODE_ID] = code.id;
+  words[CODE_RUN_COUNT] = code.runCount;
+  task.beginTask(slot);
+  if (runCount === 0 || (handlerIndex !== ATTACH && code.handlers[handlerIndex] === undefined)) {
+    words[COMPLETED_COUNT] = runCount;
+  } else {
+    if (!slot.isOpen) {
+      beginStep(COMMIT);
+      slot.openBriefcase();
+    }
+    const position = view.getInt32(taskPosition + 12, true);
+    const offsetOrTime = view.getFloat64(taskPosition + 16, true);
+    const endTick = words[TICK_COUNT] + batch.taskTicks;
+    if (handlerIndex === MESSAGE) runMessages(slot, input, batch.recordsPosition + position, runCount, offsetOrTime, endTick);
+    else {
+      task.nowMs = offsetOrTime;
+      if (handlerIndex === TIMER) runExpirations(slot, readTimerNames(position, runCount), endTick);
+      else runEvent(slot, handlerIndex);
+    }
+    code.runCount = (code.runCount + words[COMPLETED_COUNT]) & 0x3fffffff;
+  }
+  output.position = task.effectsEnd;
+  if (task.needsCommit || view.getUint8(taskPosition + 5) !== 0 || words[COMPLETED_COUNT] < runCount) {
+    beginStep(COMMIT);
+    task.isEncoding = true;
+    writeResult(Item.COMMITTED);
+    slot.commitBriefcase();
+  } else if (task.effectBytes > 0) writeResult(Item.UNCOMMITTED);
+}
+
+/** Empties the slot of the current task, and replaces its output by a result. @param {number} item @param {string} message @param {string} stack */
+function abortTask(item, message, stack) {
+  const taskPosition = HEADER_BYTES + TASK_BYTES * words[TASK_INDEX];
+  const slotIndex = batch.input.view.getInt32(taskPosition, true);
+  const slot = slots[slotIndex];
+  if (slot) {
+    slot.closeBriefcase();
+    slot.store = null;
+    slots[slotIndex] = null;
+  }
+  resetEncoders();
+  output.position = batch.resultsEnd;
+  writeResult(item);
+  if (item !== Item.FAILED) return;
+  output.writeString(message.slice(0, MAX_FAILURE_LENGTH));
+  output.writeString(stack.slice(-MAX_FAILURE_LENGTH));
+}
+
+/** The thrown value can run user code, so it is described within the step that threw it. @param {unknown} thrown */
+function failTask(thrown) {
+  let message = 'the run threw a value that cannot be converted to a string';
+  let stack = '';
+  try {
+    message = thrown instanceof Refusal ? thrown.message : displayValue(thrown);
+    if (thrown instanceof Refusal || thrown instanceof Error) stack = String(thrown.stack);
+  } catch {}
+  abortTask(Item.FAILED, message, stack);
+}
+
+/** Runs the tasks from the current one, and returns the size of the results. */
+function runRemainingTasks() {
+  const { view } = batch.input;
+  for (let taskIndex = words[TASK_INDEX]; taskIndex < batch.taskCount; taskIndex++) {
+    const taskPosition = HEADER_BYTES + TASK_BYTES * taskIndex;
+    const slotIndex = view.getInt32(taskPosition, true);
+    const slot = slotIndex >= 0 && slotIndex < slots.length ? slots[slotIndex] : null;
+    words[COMPLETED_COUNT] = 0;
+    if (slot === null) {
+      if (slotIndex >= 0) writeResult(Item.EVICTED);
+    } else if (taskIndex > batch.firstTaskIndex && (words[TICK_COUNT] >= batch.endTick || words[SLOW_CODE_ID] === slot.definition.code.id)) {
+      writeResult(Item.DEFERRED);
+    } else {
+      try {
+        runTask(slot, taskPosition);
+      } catch (thrown) {
+        failTask(thrown);
+      }
+      beginStep(RUNTIME);
+    }
+    // A termination cannot separate these statements, because V8 checks for it only at calls and loops.
+    batch.resultsEnd = output.position;
+    words[TASK_INDEX] = taskIndex + 1;
+  }
+  words[Word.OUTPUT_VERSION] = output.version;
+  return output.position;
+}
+
+export const getControlBuffer = () => words.buffer;
+
+export const getOutputBuffer = () => output.bytes.buffer;
+
+/** Replaces the buffer into which the worker reads requests. @param {number} capacity */
+export function createInputBuffer(capacity) {
+  batch.input = new Decoder(new Uint8Array(capacity));
+  return batch.input.bytes.buffer;
+}
+
+/** Runs the request in the input buffer, and returns the size of the results. @param {number} byteCount */
+export function runBatch(byteCount) {
+  const { input } = batch;
+  input.position = 0;
+  input.limit = byteCount;
+  batch.taskCount = input.readInt();
+  batch.firstTaskIndex = input.readInt();
+  batch.taskTicks = input.readInt();
+  batch.announcesTasks = input.readInt() !== 0;
+  batch.recordsPosition = input.readInt();
+  for (input.position = input.readInt(); input.position < byteCount; ) applyCommand(input);
+  output.reset();
+  batch.resultsEnd = 0;
+  batch.endTick = words[TICK_COUNT] + BATCH_SLICE_COUNT * batch.taskTicks;
+  words[TASK_INDEX] = batch.firstTaskIndex;
+  return runRemainingTasks();
+}
+
+/** Continues after a termination. The interrupted task gets the result `item`. @param {number} item @param {string} message */
+export function resumeBatch(item, message) {
+  beginStep(RUNTIME);
+  if (words[TASK_INDEX] < batch.taskCount) {
+    abortTask(item, message, '');
+    batch.resultsEnd = output.position;
+    words[TASK_INDEX]++;
+  }
+  return runRemainingTasks();
+}
+
+/** @param {number} position @param {number} count */
+function readTimerNames(position, count) {
+  const { input } = batch;
+  input.position = position;
+  input.limit = batch.recordsPosition;
+  return Array.from({ length: count }, () => input.readString());
+}
+
+restrictGlobals();

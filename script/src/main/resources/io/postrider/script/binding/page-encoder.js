@@ -1,0 +1,144 @@
+import { BriefcaseEncoder } from './briefcase-encoder.js';
+import { NativeMap } from './collections.js';
+import { convertError } from './encoder.js';
+import { Tag } from './format.js';
+import { PAGE_BYTES, PROTOTYPES_BY_TAG } from './page.js';
+
+/** @import { Chain, Page } from './page.js' */
+/** @import { PageStore } from './page-store.js' */
+/** @typedef {{position: number, referenceCount: number, entryCount: number}} Boundary */
+
+/** A larger object gets pages of its own. */
+export const MAX_INLINE_BYTES = 4096;
+/** Higher, because a loop over a paged array is much slower than one over an ordinary array. */
+const MAX_INLINE_ARRAY_BYTES = 16 << 10;
+
+/** The encoded entries that replace `pages`, with the boundaries at which they are split into pages. */
+export class Draft {
+  /** @type {unknown[]} The keys of a table's entries. */
+  keys = [];
+
+  /** @param {PageEncoder} encoder @param {Chain} chain @param {Page[]} pages */
+  constructor(encoder, chain, pages) {
+    this.encoder = encoder;
+    this.chain = chain;
+    this.pages = pages;
+    /** @type {Boundary} The end of the last entry. */
+    this.end = { position: encoder.output.position, referenceCount: encoder.references.length, entryCount: 0 };
+    this.boundaries = [{ ...this.end }];
+    this.pageStart = this.end.position;
+    this.followsLargeEntry = false;
+    this.canMergeLastPage = false;
+  }
+
+  /** A large entry gets a page of its own, so that a change of its neighbors does not rewrite it. */
+  endEntry() {
+    const { end, encoder } = this;
+    const isLarge = encoder.output.position - end.position >= PAGE_BYTES;
+    if (end.entryCount > 0 && (isLarge || end.position - this.pageStart >= PAGE_BYTES)) {
+      this.boundaries.push({ ...end });
+      this.pageStart = end.position;
+      this.canMergeLastPage = !isLarge && !this.followsLargeEntry;
+      encoder.checkSize(0);
+    }
+    this.followsLargeEntry = isLarge;
+    end.position = encoder.output.position;
+    end.referenceCount = encoder.references.length;
+    end.entryCount++;
+  }
+
+  /** Returns the start of each page and the end of the last. A page that has grown slightly is not split. */
+  listBoundaries() {
+    const mergesLastPage = this.canMergeLastPage && this.end.position - this.pageStart < PAGE_BYTES / 2;
+    return [...(mergesLastPage ? this.boundaries.slice(0, -1) : this.boundaries), this.end];
+  }
+}
+
+/** Encodes the pages that runs have used. An object that is large or occurs twice is given pages of its own. */
+export class PageEncoder extends BriefcaseEncoder {
+  /** @type {PageStore} Set before each use. */
+  store = /** @type {any} */ (null);
+  /** @type {Draft[]} */
+  drafts = [];
+  /** @type {number[]} The page references in the output. */
+  references = [];
+
+  /** Fills `drafts`. The pass is repeated if it gave pages to an object, which it had already written. @param {PageStore} store */
+  draftOpenChains(store) {
+    this.store = store;
+    this.definition = store.definition;
+    try {
+      for (let chainCount = 0; chainCount < store.openChains.length; ) {
+        chainCount = store.openChains.length;
+        this.discardDrafts();
+        this.positions = new NativeMap();
+        for (let index = 0; index < chainCount; index++) store.openChains[index].draftPages(this);
+      }
+    } catch (error) {
+      throw convertError(error, this.drafts.at(-1)?.chain.depth > 1 ? 'briefcase[...]' : 'briefcase');
+    }
+  }
+
+  /** This only bounds the work, so it leaves room for page references. @param {number} additionalBytes */
+  checkSize(additionalBytes) {
+    super.checkSize(additionalBytes - PAGE_BYTES);
+  }
+
+  /** @param {number} valueBytes */
+  checkStoreSize(valueBytes) {
+    super.checkSize(valueBytes);
+  }
+
+  discardDrafts() {
+    this.output.reset();
+    this.positions = null;
+    this.drafts = [];
+    this.references = [];
+  }
+
+  /** @param {Chain} chain @param {Page[]} pages */
+  beginDraft(chain, pages) {
+    const draft = new Draft(this, chain, pages);
+    this.drafts.push(draft);
+    return draft;
+  }
+
+  /** @param {any} object @param {number} depth */
+  writeObject(object, depth) {
+    let chain = this.store.chainsByValue.get(object);
+    if (chain === undefined) {
+      if (!this.positions?.has(object) && (this.writeConstant(object) || this.tryWriteInline(object, depth))) return;
+      const tag = this.chooseTag(object);
+      if (tag !== Tag.NULL && tag !== Tag.TYPED_ARRAY && !this.positions?.has(object)) this.checkContainer(depth, 0);
+      chain = this.store.chainsByValue.get(object) ?? this.store.addObject(object, tag, depth);
+    }
+    chain.depth = Math.min(chain.depth, depth);
+    this.output.writeHeader(Tag.PAGE_REFERENCE, chain.first.id);
+    this.references.push(chain.first.id);
+  }
+
+  /** Returns false, and writes nothing, if `object` is too large. @param {any} object @param {number} depth */
+  tryWriteInline(object, depth) {
+    const isArray = Array.isArray(object);
+    const maxBytes = isArray ? MAX_INLINE_ARRAY_BYTES : MAX_INLINE_BYTES;
+    const isCollection = object instanceof Map || object instanceof Set;
+    if ((isArray && object.length > maxBytes) || (isCollection && object.size > maxBytes)) return false;
+    const start = this.output.position;
+    this.writeInline(object, depth);
+    if (this.output.position - start <= maxBytes) return true;
+    this.output.position = start;
+    return false;
+  }
+
+  /** Returns Tag.NULL for an object that is stored as a single entry. @param {object} object @returns {number} */
+  chooseTag(object) {
+    const base = this.inspectObject(object);
+    for (const [tag, prototype] of PROTOTYPES_BY_TAG) if (prototype === base) return tag;
+    return Tag.NULL;
+  }
+
+  /** @param {ArrayBuffer} buffer */
+  canEmbedBuffer(buffer) {
+    return buffer.byteLength < MAX_INLINE_BYTES && !this.store.chainsByValue.has(buffer) && super.canEmbedBuffer(buffer);
+  }
+}

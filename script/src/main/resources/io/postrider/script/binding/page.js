@@ -1,0 +1,222 @@
+// PagedBriefcase.java documents the stored form of a page.
+import { BriefcaseDecoder } from './briefcase-decoder.js';
+import { getIntegrity } from './briefcase-encoder.js';
+import { Integrity, Tag } from './format.js';
+
+/** @import { PageEncoder } from './page-encoder.js' */
+/** @import { PageStore } from './page-store.js' */
+
+const NO_BYTES = new Uint8Array(0);
+/** @type {readonly number[]} */
+export const NO_REFERENCES = [];
+
+/** @type {Map<number, object | null>} The built-in prototype of each kind of object whose entries are paged. */
+export const PROTOTYPES_BY_TAG = new Map(
+  /** @type {[number, object | null][]} */ ([
+    [Tag.OBJECT, Object.prototype],
+    [Tag.NULL_PROTOTYPE_OBJECT, null],
+    [Tag.ARRAY, Array.prototype],
+    [Tag.MAP, Map.prototype],
+    [Tag.SET, Set.prototype],
+    [Tag.TYPED_ARRAY, ArrayBuffer.prototype],
+  ]),
+);
+
+/** Consecutive entries of one object. */
+export class Page {
+  /** @type {Uint8Array} The committed form. */
+  bytes = NO_BYTES;
+  entriesPosition = 0;
+  entryCount = 0;
+  /** The ids of the first pages of the objects to which the committed entries refer. */
+  references = NO_REFERENCES;
+  /** @type {Page | null} */
+  previous = null;
+  /** @type {Page | null} */
+  next = null;
+  /** @type {any} The decoded entries, if a run has used the page since the last commit. */
+  content = null;
+  /** In a first page: how many committed entries refer to the object. */
+  referenceCount = 0;
+  /** @type {Chain | null} In a first page, once the object has been used. */
+  chain = null;
+
+  /** @param {number} id */
+  constructor(id) {
+    this.id = id;
+  }
+}
+
+/** The pages of one object that is large or has several referrers. This class holds the object as a single entry. */
+export class Chain {
+  /** @type {any} What handlers see. It is valid while `isOpen`, which ends at the next commit. */
+  value = null;
+  isOpen = false;
+  /** @type {any} An ordinary object that holds all entries, and that replaces all pages at the next commit. */
+  materialized = null;
+  /** @type {BriefcaseDecoder | null} */
+  activeDecoder = null;
+  /** @type {number} */
+  integrity = Integrity.EXTENSIBLE;
+
+  /** @param {PageStore} store @param {Page} first @param {number} tag @param {number} depth */
+  constructor(store, first, tag, depth) {
+    this.store = store;
+    this.first = first;
+    this.tag = tag;
+    this.depth = depth;
+    this.prototype = PROTOTYPES_BY_TAG.get(tag) ?? null;
+    this.last = first;
+    while (this.last.next !== null) this.last = this.last.next;
+  }
+
+  getValue() {
+    // An error can refer to itself while it is decoded.
+    if (this.activeDecoder !== null) return this.activeDecoder.targets?.values().next().value;
+    if (!this.isOpen) this.store.addOpenChain(this, this.createValue());
+    return this.value;
+  }
+
+  /** @returns {any} */
+  createValue() {
+    const decoder = this.createDecoder(this.first);
+    decoder.targets = new Map();
+    this.activeDecoder = decoder;
+    try {
+      this.materialized = decoder.readValue(0);
+      return this.materialized;
+    } finally {
+      this.activeDecoder = null;
+    }
+  }
+
+  /** @param {Page} page */
+  createDecoder(page) {
+    const decoder = new BriefcaseDecoder(page.bytes, this.store.definition, this.store);
+    decoder.position = page.entriesPosition;
+    return decoder;
+  }
+
+  listPages() {
+    const pages = [];
+    for (let page = /** @type {Page | null} */ (this.first); page !== null; page = page.next) pages.push(page);
+    return pages;
+  }
+
+  /** Encodes all that may have changed. @param {PageEncoder} encoder */
+  draftPages(encoder) {
+    const draft = encoder.beginDraft(this, [this.first]);
+    encoder.writeInline(this.materialized, this.depth);
+    draft.endEntry();
+  }
+
+  /** Starts a draft that replaces all pages by the materialized object. @param {PageEncoder} encoder */
+  beginCompleteDraft(encoder) {
+    if (encoder.inspectObject(this.materialized) !== PROTOTYPES_BY_TAG.get(this.tag)) this.tag = encoder.chooseTag(this.materialized);
+    this.integrity = getIntegrity(this.materialized);
+    this.prototype = Object.getPrototypeOf(this.materialized);
+    return encoder.beginDraft(this, this.listPages());
+  }
+
+  /** Is told that a commit has stored the entries with `keys` in `page`. @param {Page} page @param {unknown[]} keys */
+  recordKeys(page, keys) {}
+
+  /** @param {Page} previous */
+  insertPage(previous) {
+    const page = this.store.createPage();
+    this.linkPages(page, previous.next);
+    this.linkPages(previous, page);
+    return page;
+  }
+
+  /** @param {Page} page @param {Page | null} next */
+  linkPages(page, next) {
+    this.store.relinkedPages.add(page);
+    page.next = next;
+    if (next === null) this.last = page;
+    else next.previous = page;
+  }
+
+  close() {
+    this.value = null;
+    this.materialized = null;
+    this.isOpen = false;
+  }
+}
+
+/** The page that holds `ctx.briefcase`. */
+export class RootChain extends Chain {
+  createValue() {
+    return this.createDecoder(this.first).decode(this.first.entriesPosition, this.first.bytes.length);
+  }
+
+  /** @param {PageEncoder} encoder */
+  draftPages(encoder) {
+    const draft = encoder.beginDraft(this, [this.first]);
+    encoder.writeValue(this.value, 0);
+    draft.endEntry();
+  }
+}
+
+/** An ArrayBuffer. Writes to it cannot be observed, so a commit compares all of its pages. */
+export class BufferChain extends Chain {
+  static BLOCK_BYTES = 4096;
+
+  createValue() {
+    const blocks = this.listPages().map((page) => page.bytes.subarray(page.entriesPosition));
+    const bytes = new Uint8Array(blocks.reduce((sum, block) => sum + block.length, 0));
+    let position = 0;
+    for (const block of blocks) {
+      bytes.set(block, position);
+      position += block.length;
+    }
+    this.materialized = this.store.restoreAttributes(this, bytes.buffer);
+    return this.materialized;
+  }
+
+  /** @param {PageEncoder} encoder */
+  draftPages(encoder) {
+    const draft = this.beginCompleteDraft(encoder);
+    encoder.checkBuffer(this.materialized);
+    const bytes = new Uint8Array(this.materialized);
+    encoder.checkSize(bytes.length);
+    for (let position = 0; position < bytes.length; position += BufferChain.BLOCK_BYTES) {
+      encoder.output.writeRaw(bytes.subarray(position, position + BufferChain.BLOCK_BYTES));
+      draft.endEntry();
+    }
+  }
+}
+
+/** A container that decodes a page when a run first needs one of its entries. */
+export class LazyChain extends Chain {
+  /** @type {Page[]} */
+  loadedPages = [];
+
+  /** @param {BriefcaseDecoder} decoder @param {Page} page @returns {any} */
+  decodeEntries(decoder, page) {}
+
+  /** Returns the entries of `page`. @param {Page} page */
+  loadPage(page) {
+    if (page.content === null) {
+      const decoder = this.createDecoder(page);
+      const content = decoder.readWithReferences(() => this.decodeEntries(decoder, page));
+      this.loadedPages.push(page);
+      page.content = content;
+    }
+    return page.content;
+  }
+
+  /** Returns the page to which new entries are appended. */
+  getAppendPage() {
+    return this.last.content === null && this.last.bytes.length >= PAGE_BYTES ? this.insertPage(this.last) : this.last;
+  }
+
+  close() {
+    for (const page of this.loadedPages) page.content = null;
+    this.loadedPages = [];
+    super.close();
+  }
+}
+
+/** The size at which a page is full. */
+export const PAGE_BYTES = 1024;

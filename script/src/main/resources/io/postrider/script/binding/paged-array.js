@@ -1,0 +1,255 @@
+import { Integrity } from './format.js';
+import { LazyChain } from './page.js';
+import { LazyTraps, NativeProxy, parseIndex } from './traps.js';
+
+/** @import { BriefcaseDecoder } from './briefcase-decoder.js' */
+/** @import { Page } from './page.js' */
+/** @import { Draft, PageEncoder } from './page-encoder.js' */
+
+/** With more reads per element between two commits, the proxy costs more than decoding and encoding every element. */
+const MAX_READS_PER_ELEMENT = 4;
+/** The number of commits for which such an array is an ordinary one, before the reads are counted again. */
+const ORDINARY_COMMIT_COUNT = 32;
+
+/** @type {WeakMap<object, PagedArray>} */
+const chainsByProxy = new WeakMap();
+
+/** @type {(target: unknown[], elements: unknown[]) => void} Keeps the holes of `elements`. */
+function appendElements(target, elements) {
+  for (let index = 0; index < elements.length; index++) {
+    if (index in elements) target.push(elements[index]);
+    else target.length++;
+  }
+}
+
+/** An array in pages. The content of a loaded page is an array. */
+export class PagedArray extends LazyChain {
+  /** @type {Page[]} Empty after a commit has added or removed a page. */
+  pages = [];
+  /** @type {number[]} For each page, the index of its first element plus `starts[0]`. */
+  starts = [];
+  length = 0;
+  cachedPageIndex = 0;
+  readCount = 0;
+  remainingOrdinaryCount = 0;
+
+  createValue() {
+    if (this.pages.length === 0) this.indexPages();
+    this.readCount = 0;
+    // Through a page reference, decoding the elements could lead back to this array.
+    if (this.remainingOrdinaryCount > 0 && this.pages.every((page) => page.references.length === 0)) {
+      this.remainingOrdinaryCount--;
+      this.materialized = this.store.restoreAttributes(this, this.copyEntries([]));
+      return this.materialized;
+    }
+    const proxy = new NativeProxy(Object.setPrototypeOf([], this.prototype), new ArrayTraps(this));
+    chainsByProxy.set(proxy, this);
+    return proxy;
+  }
+
+  indexPages() {
+    const pages = this.listPages();
+    this.length = 0;
+    this.cachedPageIndex = 0;
+    this.starts = pages.map((page) => {
+      this.length += page.entryCount;
+      return this.length - page.entryCount;
+    });
+    this.pages = pages;
+  }
+
+  /** @param {BriefcaseDecoder} decoder @param {Page} page */
+  decodeEntries(decoder, page) {
+    return decoder.readElements([], page.entryCount, 0);
+  }
+
+  /** Selects the last page that starts at or before `index`, and returns the offset in it. @param {number} index */
+  seekElement(index) {
+    const { starts } = this;
+    const position = index + starts[0];
+    let low = this.cachedPageIndex;
+    if (starts[low] > position || (low + 1 < starts.length && starts[low + 1] <= position)) {
+      low = 0;
+      for (let high = starts.length - 1; low < high; ) {
+        const middle = (low + high + 1) >> 1;
+        if (starts[middle] <= position) low = middle;
+        else high = middle - 1;
+      }
+      this.cachedPageIndex = low;
+    }
+    return position - starts[low];
+  }
+
+  /** @returns {unknown[]} */
+  loadSelectedPage() {
+    return this.loadPage(this.pages[this.cachedPageIndex]);
+  }
+
+  /** Records that the selected page has grown by `count`, by moving the starts on its shorter side. @param {number} count */
+  resizeSelectedPage(count) {
+    const { starts, cachedPageIndex } = this;
+    if (2 * cachedPageIndex < starts.length) for (let index = 0; index <= cachedPageIndex; index++) starts[index] -= count;
+    else for (let index = cachedPageIndex + 1; index < starts.length; index++) starts[index] += count;
+    this.length += count;
+  }
+
+  /** @param {PropertyKey} key */
+  has(key) {
+    const index = parseIndex(key);
+    return index >= 0 && index < this.length && this.seekElement(index) in this.loadSelectedPage();
+  }
+
+  /** @param {PropertyKey} key */
+  get(key) {
+    return this.getElement(parseIndex(key));
+  }
+
+  /** @param {number} index */
+  getElement(index) {
+    if (index >= this.length) return undefined;
+    this.readCount++;
+    const offset = this.seekElement(index);
+    return this.loadSelectedPage()[offset];
+  }
+
+  /** @param {PropertyKey} key @param {unknown} value */
+  set(key, value) {
+    const index = parseIndex(key);
+    const offset = this.seekElement(index);
+    this.loadSelectedPage()[offset] = value;
+    this.length = Math.max(this.length, index + 1);
+  }
+
+  /** @param {PropertyKey} key */
+  delete(key) {
+    if (this.has(key)) delete this.loadSelectedPage()[this.seekElement(parseIndex(key))];
+  }
+
+  /** @param {number} length */
+  setLength(length) {
+    if (length < this.length) this.splice(length, this.length - length, []);
+    else if (length > this.length) {
+      const offset = this.seekElement(length);
+      this.loadSelectedPage().length = offset;
+      this.length = length;
+    }
+  }
+
+  /** @param {number} start @param {number} deleteCount @param {unknown[]} items */
+  splice(start, deleteCount, items) {
+    /** @type {unknown[]} */
+    const removed = [];
+    while (removed.length < deleteCount) {
+      const offset = this.seekElement(start);
+      const elements = this.loadSelectedPage().splice(offset, deleteCount - removed.length);
+      this.resizeSelectedPage(-elements.length);
+      appendElements(removed, elements);
+    }
+    if (items.length > 0) {
+      const offset = this.seekElement(start);
+      this.loadSelectedPage().splice(offset, 0, ...items);
+      this.resizeSelectedPage(items.length);
+    }
+    return removed;
+  }
+
+  /** @param {unknown[]} target */
+  copyEntries(target) {
+    for (const page of this.pages) appendElements(target, this.loadPage(page));
+    return target;
+  }
+
+  /** @param {PageEncoder} encoder */
+  draftPages(encoder) {
+    if (this.materialized !== null) this.draftElements(encoder, this.beginCompleteDraft(encoder), this.materialized);
+    else for (const page of this.loadedPages) this.draftElements(encoder, encoder.beginDraft(this, [page]), page.content);
+  }
+
+  /** @param {PageEncoder} encoder @param {Draft} draft @param {unknown[]} elements */
+  draftElements(encoder, draft, elements) {
+    encoder.checkSize(elements.length);
+    for (let index = 0; index < elements.length; index++) {
+      encoder.writeElement(elements, index, this.depth);
+      draft.endEntry();
+    }
+  }
+
+  /** @param {Page} page @param {Page | null} next */
+  linkPages(page, next) {
+    super.linkPages(page, next);
+    this.pages = [];
+  }
+
+  close() {
+    if (this.materialized !== null) this.pages = [];
+    if (this.readCount > MAX_READS_PER_ELEMENT * this.length) this.remainingOrdinaryCount = ORDINARY_COMMIT_COUNT;
+    super.close();
+  }
+}
+
+/** @type {(value: any, min: number, max: number) => number} */
+const clampInteger = (value, min, max) => Math.min(Math.max(Math.trunc(value) || 0, min), max);
+
+/** @type {(name: string, run: (chain: PagedArray, values: any[]) => unknown) => [Function, Function]} */
+function overrideMethod(name, run) {
+  const builtIn = /** @type {any} */ (Array.prototype)[name];
+  const method = {
+    [name](/** @type {unknown[]} */ ...values) {
+      const chain = chainsByProxy.get(this);
+      return chain?.materialized === null && chain.integrity === Integrity.EXTENSIBLE ? run(chain, values) : builtIn.apply(this, values);
+    },
+  }[name];
+  return [builtIn, Object.freeze(method)];
+}
+
+/** The built-in versions of these methods would rewrite every later element. */
+const OVERRIDES = new Map([
+  overrideMethod('shift', (chain) => chain.splice(0, Math.min(1, chain.length), [])[0]),
+  overrideMethod('unshift', (chain, values) => {
+    chain.splice(0, 0, values);
+    return chain.length;
+  }),
+  overrideMethod('splice', (chain, values) => {
+    const relativeStart = clampInteger(values[0], -chain.length, chain.length);
+    const start = relativeStart < 0 ? chain.length + relativeStart : relativeStart;
+    const deleteCount = clampInteger(values.length === 1 ? chain.length : values[1], 0, chain.length - start);
+    return chain.splice(start, deleteCount, values.slice(2));
+  }),
+]);
+
+/** @extends {LazyTraps<PagedArray>} */
+class ArrayTraps extends LazyTraps {
+  /** @param {object} target @param {PropertyKey} key @param {unknown} receiver */
+  get(target, key, receiver) {
+    if (key === 'length') return this.chain.length;
+    const index = parseIndex(key);
+    if (index >= 0) return this.chain.getElement(index);
+    const inherited = Reflect.get(target, key, receiver);
+    return (this.chain.prototype === Array.prototype && OVERRIDES.get(inherited)) || inherited;
+  }
+
+  /** @param {object} target @param {PropertyKey} key @param {any} value @param {unknown} receiver */
+  set(target, key, value, receiver) {
+    if (key !== 'length') return super.set(target, key, value, receiver);
+    const isOrdinary = typeof value === 'number' && value >>> 0 === value && this.chain.integrity < Integrity.SEALED;
+    if (!isOrdinary || receiver !== this.chain.value) return Reflect.set(this.materialize(target), key, value, receiver);
+    this.chain.setLength(value);
+    return true;
+  }
+
+  /** @param {PropertyKey} key */
+  canAdd(key) {
+    return parseIndex(key) >= 0;
+  }
+
+  /** @param {object} target @param {PropertyKey} key */
+  getOwnPropertyDescriptor(target, key) {
+    return key === 'length' && this.chain.integrity < Integrity.SEALED
+      ? { value: this.chain.length, writable: true, enumerable: false, configurable: false }
+      : super.getOwnPropertyDescriptor(target, key);
+  }
+
+  ownKeys() {
+    return Reflect.ownKeys(this.chain.copyEntries([]));
+  }
+}

@@ -1,0 +1,110 @@
+// Calls the handlers of one task.
+import { RangeCache } from './byte-reader.js';
+import { context as sharedContext, taskState } from './context.js';
+import { beginStep, controlWords, Phase, Word } from './control.js';
+import { Handler, Refusal } from './definitions.js';
+import { isObject } from './format.js';
+import { checkIntrinsics, structuredClone } from './intrinsics.js';
+import { decodeUtf8 } from './text-encoding.js';
+
+/** @import { Decoder } from './decoder.js' */
+/** @import { Slot } from './slot.js' */
+
+/** A task ends after the run whose effects exceed this size, which keeps commit records small. */
+const MAX_TASK_EFFECT_BYTES = 1 << 20;
+
+// The layout of EventRecord.java.
+const SENDER_LENGTH = 6;
+const ACCEPTED_AT_MS = 8;
+const SEQUENCE = 16;
+const RECORD_HEADER_BYTES = 24;
+
+// V8 folds the constants of a module into optimized code, but not its imports.
+const { COMPLETED_COUNT, TICK_COUNT } = Word;
+const { DECODE, HANDLER } = Phase;
+const words = controlWords;
+const task = taskState;
+const context = sharedContext;
+
+const senders = new RangeCache(10, 64, (reader, start, length) => decodeUtf8(reader.bytes, start, length));
+
+/** @type {(view: DataView, position: number) => number} */
+function readLong(view, position) {
+  const low = view.getInt32(position, true);
+  const high = view.getInt32(position + 4, true);
+  return high === 0 && low >= 0 ? low : high * 2 ** 32 + (low >>> 0);
+}
+
+/** Counts a completed run, and returns whether the task may start another. @param {number} endTick */
+function endRun(endTick) {
+  checkIntrinsics();
+  words[COMPLETED_COUNT]++;
+  task.runStartEffectBytes = task.effectBytes;
+  return words[TICK_COUNT] < endTick && task.effectBytes < MAX_TASK_EFFECT_BYTES;
+}
+
+/** @type {(input: Decoder, start: number, end: number) => unknown} */
+function decodeBody(input, start, end) {
+  try {
+    return input.decode(start, end);
+  } catch (error) {
+    throw new Refusal(`message body is malformed: ${/** @type {Error} */ (error).message}`);
+  }
+}
+
+/** @type {(slot: Slot, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => void} */
+export function runMessages(slot, input, position, runCount, firstOffset, endTick) {
+  const { object, handlers } = slot.definition.code;
+  const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
+  const { view } = input;
+  for (let index = 0; index < runCount; index++) {
+    beginStep(DECODE);
+    const senderLength = view.getUint16(position + SENDER_LENGTH, true);
+    const end = position + view.getInt32(position, true);
+    const acceptedAtMs = readLong(view, position + ACCEPTED_AT_MS);
+    const message = {
+      body: decodeBody(input, position + RECORD_HEADER_BYTES + senderLength, end),
+      sender: senders.get(input, position + RECORD_HEADER_BYTES, senderLength),
+      sequence: readLong(view, position + SEQUENCE),
+      offset: firstOffset + index,
+      acceptedAtMs,
+    };
+    task.nowMs = acceptedAtMs;
+    beginStep(HANDLER);
+    handler.call(object, message, context);
+    if (!endRun(endTick)) return;
+    position = end;
+  }
+}
+
+/** @type {(slot: Slot, names: string[], endTick: number) => void} */
+export function runExpirations(slot, names, endTick) {
+  const { object, handlers } = slot.definition.code;
+  task.laterTimerNames = names.length > 1 ? new Set(names) : null;
+  for (const name of names) {
+    task.laterTimerNames?.delete(name);
+    beginStep(HANDLER);
+    handlers[Handler.TIMER]?.call(object, name, context);
+    if (!endRun(endTick) || task.hasChangedLaterTimer) return;
+  }
+}
+
+/** Runs any handler except onMessage and onTimer. @param {Slot} slot @param {number} handlerIndex */
+export function runEvent(slot, handlerIndex) {
+  const { definition } = slot;
+  const { object, handlers } = definition.code;
+  beginStep(HANDLER);
+  if (handlerIndex === Handler.ATTACH && object.createBriefcase !== undefined) {
+    const briefcase = object.createBriefcase(definition.params);
+    if (briefcase === undefined) {
+      throw new Refusal('createBriefcase returned undefined; an arrow function needs parentheses to return an object');
+    }
+    // A briefcase that is itself a constant could never change.
+    slot.briefcase = isObject(briefcase) && definition.findTableOfObject(briefcase) ? structuredClone(briefcase) : briefcase;
+  }
+  if (handlerIndex === Handler.REPLACE) {
+    const migrated = handlers[handlerIndex]?.call(object, slot.briefcase, definition.params);
+    if (migrated !== undefined) slot.briefcase = migrated;
+  } else handlers[handlerIndex]?.call(object, context);
+  endRun(0);
+}

@@ -1,0 +1,103 @@
+import { BriefcaseDecoder } from './briefcase-decoder.js';
+import { BriefcaseEncoder } from './briefcase-encoder.js';
+import { NativeMap } from './collections.js';
+import { limits } from './control.js';
+import { MAX_INLINE_BYTES, PageEncoder } from './page-encoder.js';
+import { PageStore } from './page-store.js';
+import { BriefcaseForm, output } from './protocol.js';
+
+/** @import { Decoder } from './decoder.js' */
+/** @import { Definition } from './definitions.js' */
+
+const TOO_LARGE = Symbol('too large');
+
+/** Stops as soon as the briefcase proves too large for one value. */
+class WholeEncoder extends BriefcaseEncoder {
+  /** @param {number} additionalBytes */
+  checkSize(additionalBytes) {
+    if (this.output.position - this.start + additionalBytes > MAX_INLINE_BYTES) throw TOO_LARGE;
+    super.checkSize(additionalBytes);
+  }
+}
+
+const wholeEncoder = new WholeEncoder(limits.maxBriefcaseBytes, limits.maxNestingDepth, output);
+const pageEncoder = new PageEncoder(limits.maxBriefcaseBytes, limits.maxNestingDepth);
+
+/** An attached group with its live briefcase. Any exception makes it invalid. */
+export class Slot {
+  /** @type {any} */
+  briefcase = null;
+  isOpen = false;
+  /** @type {Uint8Array | null} A briefcase that was loaded as one value, until a run needs it. */
+  encoded = null;
+  /** @type {PageStore | null} */
+  store = null;
+
+  /** @param {Definition} definition @param {string} mailbox */
+  constructor(definition, mailbox) {
+    this.definition = definition;
+    this.mailbox = mailbox;
+  }
+
+  /** @param {Decoder} input */
+  loadBriefcase(input) {
+    const form = input.readByte();
+    if (form === BriefcaseForm.WHOLE) this.encoded = input.readBytes();
+    else if (form === BriefcaseForm.ALL_PAGES) {
+      this.store = new PageStore(this.definition);
+      this.store.loadPages(input);
+    }
+  }
+
+  openBriefcase() {
+    const { encoded, store } = this;
+    if (store !== null) this.briefcase = store.openRoot();
+    else this.briefcase = encoded === null ? {} : new BriefcaseDecoder(encoded, this.definition, null).decode(0, encoded.length);
+    this.encoded = null;
+    this.isOpen = true;
+  }
+
+  /** Writes the change since the previous commit. */
+  commitBriefcase() {
+    if (!this.isOpen) return output.writeByte(BriefcaseForm.NONE);
+    if ((this.store === null || this.store.byteCount < MAX_INLINE_BYTES / 2) && this.tryCommitWhole()) return;
+    output.writeByte(this.store === null ? BriefcaseForm.ALL_PAGES : BriefcaseForm.CHANGED_PAGES);
+    this.store ??= new PageStore(this.definition);
+    this.store.commit(this.briefcase, pageEncoder, output);
+    output.writeVarInt(this.store.byteCount);
+    output.writeVarInt(this.store.pages.size);
+    this.closeBriefcase();
+  }
+
+  tryCommitWhole() {
+    const start = output.reserve(5);
+    wholeEncoder.definition = this.definition;
+    wholeEncoder.start = output.position;
+    try {
+      wholeEncoder.writeRoot('briefcase', this.briefcase, new NativeMap());
+    } catch (error) {
+      if (error !== TOO_LARGE) throw error;
+      output.position = start;
+      return false;
+    }
+    output.bytes[start] = BriefcaseForm.WHOLE;
+    output.view.setInt32(start + 1, output.position - wholeEncoder.start, true);
+    if (this.store !== null) {
+      this.store = null;
+      this.encoded = output.bytes.slice(wholeEncoder.start, output.position);
+      this.closeBriefcase();
+    }
+    return true;
+  }
+
+  closeBriefcase() {
+    this.briefcase = null;
+    this.isOpen = false;
+  }
+}
+
+/** Drops what a failed commit has left in the encoders. */
+export function resetEncoders() {
+  wholeEncoder.positions = null;
+  pageEncoder.discardDrafts();
+}

@@ -1,0 +1,127 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.mailbox.Briefcase;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.value.Values;
+import io.postrider.script.resource.TextResources;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PagedBriefcaseTest {
+    private static final GroupDefinition RANDOM_OPERATIONS = Fixtures.defineGroup(
+            TextResources.readText("/io/postrider/script/random-operations.js"),
+            Map.of("steps", List.of(Map.of("name", "load"))),
+            60_000);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            b.table = new Map(entries)                           | b.table.get('key7').count++              | b.table.get('key7').count
+            b.table = new Map(entries)                           | b.table.delete(b.table.keys().next().value); b.table.set(b.n++, 1) | b.table.keys().next().value.slice(3) - 0
+            b.outer = { inner: Object.fromEntries(entries) }     | b.outer.inner.key7.count++               | b.outer.inner.key7.count
+            b.table = Object.freeze(Object.fromEntries(entries)) | b.table.key7.count++                     | b.table.key7.count
+            b.set = new Set(entries.flat())                      | b.set.add(b.n++)                         | b.set.size - 10000
+            b.list = entries                                     | b.list.push(b.list.shift())              | b.list[0][0].slice(3) - 0
+            b.list = entries                                     | b.list.splice(2500, 0, ++b.n)            | b.list[2500]
+            b.list = entries; b.table = new Map(entries)         | b.list[7][1].count++                     | b.table.get('key7').count
+            b.list = entries; b.self = b; b.latest = entries[7]  | b.self.latest[1].count++                 | b.list[7][1].count
+            const t = (d) => d ? [t(d - 1), t(d - 1)].reduce((l, r) => ({ l, r })) : { count: 0 }; b.t = t(13) | b.t.l.r.l.r.l.r.l.r.l.r.l.r.l.count++ | b.t.l.r.l.r.l.r.l.r.l.r.l.r.l.count
+            b.samples = new Float64Array(50000)                  | b.samples[25000]++                       | b.samples[25000]
+            """)
+    void commitHasOnlyThePagesThatChanged(String creation, String change, String changeCount) {
+        String source = """
+                { createBriefcase() {
+                    const entries = Array.from({ length: 5000 }, (_, index) => [`key${index}`, { count: 0, text: 'x'.repeat(40) }]);
+                    const b = { n: 0 };
+                    %s;
+                    return b;
+                  },
+                  onMessage(message, { briefcase: b }) { %s; },
+                  onDetach(ctx) { const b = ctx.briefcase; ctx.briefcase = %s; } }""".formatted(creation, change, changeCount);
+        try (TestGroup group = new TestGroup(source)) {
+            for (int count = 1; count <= 3; count++) {
+                assertThat(Briefcase.measureChange(group.commit(0))).isBetween(1L, 8192L);
+                if (count == 2) {
+                    group.simulateMove();
+                }
+            }
+            assertThat(group.getBriefcase()).isInstanceOf(Map.class);
+            group.runEvent(Handler.DETACH);
+            assertThat(group.getBriefcase()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void unreachablePagesAreDeleted() {
+        try (TestGroup group = new TestGroup("""
+                { onMessage(message, ctx) {
+                    const cycle = { text: 'x'.repeat(10000) };
+                    ctx.briefcase.latest = { cycle: Object.assign(cycle, { cycle }), list: new Array(20000).fill(0) };
+                  } }""")) {
+            for (int count = 0; count < 30; count++) {
+                group.commit(0);
+                assertThat(group.getStoredByteCount()).isBetween(30_000L, 70_000L);
+            }
+        }
+    }
+
+    @Test
+    void briefcaseThatIsStoredPerTopLevelKeyBecomesPaged() {
+        String text = "x".repeat(5000);
+        try (TestGroup group = new TestGroup("{ onMessage(message, ctx) { ctx.briefcase[0]++; } }")) {
+            group.replaceBriefcase(new BriefcaseChange.Patch(
+                    true,
+                    List.of(
+                            new BriefcaseChange.KeyChange("0", Values.encode(1)),
+                            new BriefcaseChange.KeyChange("text", Values.encode(text)))));
+            group.commit(0);
+            assertThat(Briefcase.measureChange(group.commit(0))).isLessThan(100);
+            assertThat(group.getBriefcase()).isEqualTo(Map.of("0", 3, "text", text));
+        }
+    }
+
+    /** The reference applies all operations in one run, so its briefcase consists of ordinary objects throughout. */
+    @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)
+    void resultDoesNotDependOnCommitsAndMoves(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Integer> operations = new ArrayList<>(random.ints(400).boxed().toList());
+        operations.add(null);
+        try (TestGroup reference = new TestGroup(RANDOM_OPERATIONS);
+                TestGroup group = new TestGroup(RANDOM_OPERATIONS)) {
+            List<Effect> expected = listEffects(reference.handle(operations));
+            List<Effect> outcomes = new ArrayList<>();
+            for (int start = 0; start < operations.size(); ) {
+                int end = Math.min(operations.size(), start + random.nextInt(1, 6));
+                outcomes.addAll(listEffects(group.handle(operations.subList(start, end))));
+                if (random.nextInt(8) == 0) {
+                    group.simulateMove();
+                } else if (random.nextInt(30) == 0) {
+                    group.replaceBriefcase(new BriefcaseChange.Whole(group.encodeBriefcase()));
+                }
+                start = end;
+            }
+            for (int index = 0; index < expected.size(); index++) {
+                assertThat(outcomes.get(index)).as("outcome %d", index).isEqualTo(expected.get(index));
+            }
+            assertThat(group.getBriefcaseJson()).isEqualTo(reference.getBriefcaseJson());
+        }
+    }
+
+    private static List<Effect> listEffects(TaskResult result) {
+        assertThat(result).isInstanceOf(TaskResult.Committed.class);
+        return ((TaskResult.Committed) result).effects();
+    }
+}

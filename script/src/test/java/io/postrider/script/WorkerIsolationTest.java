@@ -1,0 +1,126 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkerIsolationTest {
+    private static final GroupDefinition COUNTER =
+            Fixtures.defineGroup("{ onMessage(message, ctx) { ctx.briefcase++; } }");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Array.from({ length: 0xffffffff })",
+                "BigInt('7'.repeat(2e7))",
+                "'7'.repeat(2e8).split('')",
+                "let value = 1; for (let i = 0; i < 2e9; i++) value = (value * 69621 + 7) % 1000000007"
+            })
+    void runawayRunIsPreemptedAndThenFailsWhileOthersContinue(String statement) {
+        GroupDefinition faulty = Fixtures.defineGroup("{ onMessage() { " + statement + " } }", Map.of(), 100);
+        HandlerWorker shared = Fixtures.ENGINE.openWorker(true);
+        assertThat(runUntilNotEvicted(shared, faulty, Values.encode(0))).isEqualTo(new TaskResult.Preempted(0, 0));
+        assertThat(runUntilNotEvicted(shared, COUNTER, Values.encode(0))).isInstanceOf(TaskResult.Committed.class);
+        HandlerWorker dedicated = Fixtures.ENGINE.openWorker(false);
+        assertThat(runUntilNotEvicted(dedicated, faulty, Values.encode(0)))
+                .isInstanceOfSatisfying(
+                        TaskResult.Failed.class,
+                        failure -> assertThat(failure.message()).containsAnyOf("timeoutMs is 100", "out of memory"));
+        Fixtures.LOOP.execute(shared::close);
+        Fixtures.LOOP.execute(dedicated::close);
+    }
+
+    @Test
+    void decodingAHugeBodyIsPreempted() {
+        HandlerWorker worker = Fixtures.ENGINE.openWorker(true);
+        assertThat(runUntilNotEvicted(worker, COUNTER, Values.encode(Collections.nCopies(2_000_000, Set.of()))))
+                .isEqualTo(new TaskResult.Preempted(0, 0));
+        Fixtures.LOOP.execute(worker::close);
+    }
+
+    @Test
+    void killedWorkerLosesOnlyUncommittedRuns() {
+        Set<ProcessHandle> earlierChildren = ProcessHandle.current().children().collect(Collectors.toSet());
+        Supplier<List<ProcessHandle>> listWorkers = () -> ProcessHandle.current()
+                .children()
+                .filter(child -> !earlierChildren.contains(child))
+                .toList();
+        try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT)) {
+            HandlerWorker worker =
+                    runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE).openWorker(false);
+            assertThat(runUntilNotEvicted(worker, COUNTER, Values.encode(0))).isInstanceOf(TaskResult.Committed.class);
+            for (ProcessHandle process : listWorkers.get()) {
+                process.destroyForcibly();
+                process.onExit().join();
+            }
+            WorkBatch batch = createBatch(Values.encode(0));
+            Fixtures.runBatch(worker, batch);
+            assertThat(batch.results).containsExactly(new TaskResult.Evicted(0));
+            assertThat(runUntilNotEvicted(worker, COUNTER, Values.encode(0)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(new TaskResult.Committed(0, 1, new BriefcaseChange.Whole(Values.encode(42)), List.of()));
+        }
+    }
+
+    @Test
+    void batchMayHaveBothLanguages() {
+        String source =
+                "public class Group implements io.postrider.protocol.handler.HandlerGroup<String> { public String createBriefcase(Object params) { return \"java\"; } }";
+        GroupDefinition java = Fixtures.defineGroup(
+                new GroupCode(GroupCode.Language.JAVA_SOURCE, source.getBytes(StandardCharsets.UTF_8), "Group", -1),
+                Map.of(),
+                10_000);
+        GroupDefinition javaScript = Fixtures.defineGroup("{ createBriefcase: () => 'js' }");
+        WorkBatch batch = new WorkBatch();
+        batch.minTimeSliceMs = 60_000;
+        for (int slot = 0; slot < 4; slot++) {
+            batch.loads.add(new WorkBatch.Load(slot, "rig/1", slot % 2 == 0 ? java : javaScript, null));
+            Fixtures.addTask(batch, slot, Handler.ATTACH, 1);
+        }
+        HandlerWorker worker = Fixtures.ENGINE.openWorker(false);
+        Fixtures.runBatch(worker, batch);
+        batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
+        assertThat(batch.results)
+                .map(result -> Values.decode(Values.encodeBriefcase(((TaskResult.Committed) result).briefcase())))
+                .containsExactly("java", "js", "java", "js");
+        Fixtures.LOOP.execute(worker::close);
+    }
+
+    /** The shared process may be replaced at any time after an earlier test's run. */
+    private static TaskResult runUntilNotEvicted(HandlerWorker worker, GroupDefinition definition, byte[] body) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            WorkBatch batch = createBatch(body);
+            batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, new BriefcaseChange.Whole(Values.encode(41))));
+            Fixtures.runBatch(worker, batch);
+            if (attemptCount == 3 || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
+                return batch.results.getFirst();
+            }
+        }
+    }
+
+    private static WorkBatch createBatch(byte[] body) {
+        WorkBatch batch = new WorkBatch();
+        Fixtures.addTask(batch, 0, Handler.MESSAGE, 1).mustCommit = true;
+        Fixtures.appendRecord(batch.records, "probe", 1, body);
+        return batch;
+    }
+}
