@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Measures the local part of a commit's latency: the wait for the event loop, and then for the log's pending writes. */
 public final class DelayMonitor {
-    private static final int PROBE_TIMEOUT_MS = 1000;
+    private static final int MIN_STALL_MS = 1000;
 
     private final EventLoop loop;
     private final SegmentStore store;
@@ -32,13 +32,19 @@ public final class DelayMonitor {
         tickMs = environment.settings().heartbeatMs();
     }
 
+    /** A stall in progress counts as sustained. */
     public Delay getDelay() {
-        return window.getDelay();
+        int waitMs = Math.clamp(getWaitMs(), 0, Integer.MAX_VALUE);
+        return isStalled() ? new Delay(waitMs, waitMs) : window.getDelay();
+    }
+
+    public boolean isStalled() {
+        return getWaitMs() >= MIN_STALL_MS;
     }
 
     /** Writes to the log, which may be idle, and reports whether that took less than a second. */
     public void probeDisk(Consumer<Boolean> callback) {
-        if (getWaitMs() >= PROBE_TIMEOUT_MS) {
+        if (isStalled()) {
             callback.accept(false);
             return;
         }
@@ -51,7 +57,7 @@ public final class DelayMonitor {
                 callback.accept(isDurable);
             }
         };
-        loop.schedule(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> finish.accept(false));
+        loop.schedule(MIN_STALL_MS, TimeUnit.MILLISECONDS, () -> finish.accept(false));
         store.runWhenDurable(() -> finish.accept(true));
     }
 

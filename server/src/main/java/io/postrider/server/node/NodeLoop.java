@@ -245,7 +245,8 @@ final class NodeLoop implements HostListener {
 
     @Override
     public void onTick(long tickNumber) {
-        if (tickNumber % ShardSupervisor.TICKS_PER_CHECK == 0) {
+        if (tickNumber % ShardSupervisor.TICKS_PER_CHECK == 0
+                || getHost().getDelayMonitor().isStalled()) {
             List.copyOf(supervisors.values()).forEach(ShardSupervisor::runPeriodicCheck);
         }
     }
