@@ -51,4 +51,5 @@ sender.close();
 waitUntilHandled('pipeline/parse', { transitive: true });
 console.log(getBriefcase('pipeline/statistics', statistics));
 for (const { error } of listDeadLetters('pipeline/*')) console.log(`Dead letter: ${error.message}`);
+deleteDeadLetters('pipeline/*');
 deleteMailbox('pipeline/*');

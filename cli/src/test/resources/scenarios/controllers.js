@@ -49,4 +49,5 @@ try {
 setController({ mailbox: 'controlled/a' }, null);
 createMailbox('controlled/reserved-1');
 assertEqual(moveMailbox('controlled/a', { site: 'site-2' }).site, 'site-2');
+deleteDeadLetters('controlled/a');
 deleteMailbox('controlled/*');

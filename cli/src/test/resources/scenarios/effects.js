@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, readRecorded, recorder, waitUntil } from './support/assertions.js';
+import { assertEqual, assertMatches, assertThrows, readRecorded, recorder, waitUntil } from './support/assertions.js';
 
 const interpreter = defineGroup('interpreter', {
   onMessage({ body: effects }, ctx) {
@@ -33,7 +33,7 @@ runEffects(['deleteMailbox', 'effects/child']);
 waitUntil(() => describeMailbox('effects/child') === null);
 assertEqual(listDeadLetters('effects/parent'), []);
 
-runEffects(['send', 'effects/unknown', { celsius: 91 }]);
+assertThrows(() => runEffects(['send', 'effects/unknown', { celsius: 91 }]), 'DEAD_LETTERS', /send effects\/unknown/);
 const [deadLetter] = listDeadLetters('effects/*');
 assertEqual([deadLetter.mailbox, deadLetter.group, deadLetter.message.body], ['effects/parent', 'interpreter', { celsius: 91 }]);
 assertMatches(deadLetter.error.message, /effects\/unknown/);

@@ -36,7 +36,7 @@ createFailingMailbox('suspension/skip');
 resumeGroup('suspension/skip', 'check');
 assertThrows(() => waitUntilHandled('suspension/skip'), 'GROUP_SUSPENDED');
 resumeGroup('suspension/skip', 'check', { skip: true });
-assertEqual(createFailingMailbox('suspension/dead-letter', { onError: 'deadLetter' }), []);
+assertEqual(createFailingMailbox('suspension/dead-letter', { onError: 'deadLetter' }).map((group) => group.deadLetterCount), [1]);
 for (const name of ['suspension/skip', 'suspension/dead-letter']) {
   waitUntilHandled(name);
   assertEqual(getBriefcase(name, 'check'), ['before', 'after']);

@@ -9,7 +9,6 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.EncodedValue;
-import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.server.view.Views;
@@ -64,15 +63,7 @@ final class GroupFunctions {
                     call.runOperation(call.getOptions(2), client -> client.getBriefcases(call.getSelector(), group));
             return call.getRuntime().getValues().convertBriefcases(briefcases);
         });
-        globals.defineFunction("listDeadLetters", call -> {
-            Selector selector = call.getSelector();
-            return call.runOperation(call.getOptions(1), client -> client.listDeadLetters(selector)).stream()
-                    .map(Views::describeDeadLetter)
-                    .toList();
-        });
-        globals.defineFunction(
-                "deleteDeadLetters",
-                call -> call.runOperation(call.getOptions(1), client -> client.deleteDeadLetters(call.getSelector())));
+        RepairFunctions.defineFunctions(globals);
     }
 
     private static void installGroups(
@@ -110,13 +101,20 @@ final class GroupFunctions {
         return briefcases;
     }
 
-    private static Object waitUntilHandled(Call call) {
-        Options options = call.getOptions(1, "transitive", "onSuspended");
-        String onSuspended = Objects.requireNonNullElse(options.findString("onSuspended"), "throw");
-        if (!List.of("throw", "report").contains(onSuspended)) {
-            throw new IllegalArgumentException("onSuspended must be 'throw' or 'report', got '" + onSuspended + "'");
+    private static boolean isReported(Options options, String key) {
+        String action = Objects.requireNonNullElse(options.findString(key), "throw");
+        if (!List.of("throw", "report").contains(action)) {
+            throw new IllegalArgumentException(key + " must be 'throw' or 'report', got '" + action + "'");
         }
-        WaitOptions waitOptions = new WaitOptions(options.getFlag("transitive"), onSuspended.equals("report"));
+        return action.equals("report");
+    }
+
+    private static Object waitUntilHandled(Call call) {
+        Options options = call.getOptions(1, "transitive", "onSuspended", "onUndelivered");
+        WaitOptions waitOptions = new WaitOptions(
+                options.getFlag("transitive"),
+                isReported(options, "onSuspended"),
+                isReported(options, "onUndelivered"));
         return call.runOperation(options, client -> client.waitUntilHandled(call.getSelector(), waitOptions)).stream()
                 .map(Views::describeSuspendedGroup)
                 .toList();

@@ -3,6 +3,7 @@ package io.postrider.core.directory;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
@@ -37,7 +38,13 @@ public sealed interface DirectoryCommand {
     record ConfirmInstall(int shardId, long lastMailboxId) implements DirectoryCommand {}
 
     @Tag(3)
-    record ChangeLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryCommand {}
+    record ChangeLocations(
+            List<NamedLocation> moved, List<NamedLocation> deleted, List<DirectoryRequest.Tombstone> tombstones)
+            implements DirectoryCommand {
+        ChangeLocations(List<NamedLocation> moved, List<NamedLocation> deleted) {
+            this(moved, deleted, List.of());
+        }
+    }
 
     /** Lists installed mailboxes under those of their names that are free. */
     @Tag(4)

@@ -75,6 +75,9 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.ListNames list ->
                 getLog().confirmLeadership(() ->
                         responder.accept(state.getNames().listNames(new Glob(list.glob()), list.afterName())));
+            case DirectoryRequest.ListTombstones list ->
+                getLog().confirmLeadership(() -> responder.accept(
+                        new DirectoryResponse.Tombstones(state.getTombstones().listMatches(list.patterns()))));
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
             case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
             case DirectoryRequest.ReleaseLostName release -> {
@@ -87,7 +90,7 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.UpdateLocations update -> {
                 Objects.requireNonNull(restorer).withdrawCandidates(update.deleted());
                 proposeCommand(
-                        new DirectoryCommand.ChangeLocations(update.moved(), update.deleted()),
+                        new DirectoryCommand.ChangeLocations(update.moved(), update.deleted(), update.tombstones()),
                         () -> responder.accept(Response.DONE));
             }
         }

@@ -9,6 +9,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest.Installation;
 import io.postrider.protocol.rpc.DataRequest.NamedId;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
@@ -35,6 +36,7 @@ final class DirectoryState {
 
     private final int shardId;
     private final NameTable names = new NameTable();
+    private final TombstoneTable tombstones = new TombstoneTable();
     private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
     private final CreationLog creations = new CreationLog();
     private long term;
@@ -54,8 +56,15 @@ final class DirectoryState {
     @Tag(4)
     record Outcome(long token, List<DirectoryCommand.Omission> omissions) implements Part {}
 
+    @Tag(5)
+    record DeletedName(DirectoryRequest.Tombstone tombstone) implements Part {}
+
     DirectoryState(int shardId) {
         this.shardId = shardId;
+    }
+
+    TombstoneTable getTombstones() {
+        return tombstones;
     }
 
     NameTable getNames() {
@@ -97,6 +106,7 @@ final class DirectoryState {
             case DirectoryCommand.AddNames addition ->
                 addition.entries().forEach(entry -> names.addName(entry.name(), entry.location()));
             case DirectoryCommand.ChangeLocations change -> {
+                change.tombstones().forEach(tombstones::addTombstone);
                 change.moved().forEach(entry -> names.raiseEpoch(entry.name(), entry.location()));
                 change.deleted()
                         .forEach(entry ->
@@ -195,6 +205,7 @@ final class DirectoryState {
         });
         unconfirmedByShard.forEach((dataShardId, queue) ->
                 queue.forEach(installation -> head.add(new Unconfirmed(dataShardId, installation))));
+        tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
             @Override
@@ -222,6 +233,7 @@ final class DirectoryState {
                     counter = header.counter();
                     header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
                 }
+                case DeletedName name -> tombstones.addTombstone(name.tombstone());
                 case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
             }
         });

@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The dead letters of a mailbox and its most recent log lines. */
@@ -37,7 +39,7 @@ public final class Diagnostics {
         return new Counters(lastDeadLetterId, lastLogId);
     }
 
-    /** Returns the dead letters, whose ids are consecutive. */
+    /** Returns the dead letters, in the order of their ids. */
     public List<DeadLetter> getDeadLetters() {
         return deadLetters;
     }
@@ -55,7 +57,12 @@ public final class Diagnostics {
     }
 
     public void addDeadLetter(String group, String subject, byte @Nullable [] record, HandlerError error) {
-        restoreDeadLetter(new DeadLetter(++lastDeadLetterId, group, subject, record, error));
+        addDeadLetter(group, subject, record, error, false);
+    }
+
+    public void addDeadLetter(
+            String group, String subject, byte @Nullable [] record, HandlerError error, boolean inDoubt) {
+        restoreDeadLetter(new DeadLetter(++lastDeadLetterId, group, subject, record, error, inDoubt));
     }
 
     void restoreDeadLetter(DeadLetter letter) {
@@ -64,13 +71,17 @@ public final class Diagnostics {
         deadLetterBytesByGroup.mergeLong(letter.group(), measureDeadLetter(letter), Long::sum);
     }
 
-    /** Returns the number of deleted letters. */
-    public int deleteDeadLetters() {
-        int count = deadLetters.size();
-        deadLetters = new ArrayList<>();
-        deadLetterBytes = 0;
-        deadLetterBytesByGroup.clear();
-        return count;
+    /** Removes {@code letters}, which must be among the dead letters. */
+    public void removeDeadLetters(List<DeadLetter> letters) {
+        Set<Long> ids = letters.stream().map(DeadLetter::id).collect(Collectors.toSet());
+        for (DeadLetter letter : letters) {
+            deadLetterBytes -= measureDeadLetter(letter);
+            deadLetterBytesByGroup.mergeLong(letter.group(), -measureDeadLetter(letter), Long::sum);
+            deadLetterBytesByGroup.remove(letter.group(), 0L);
+        }
+        deadLetters = deadLetters.stream()
+                .filter(letter -> !ids.contains(letter.id()))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** Adds a line, and drops the oldest others while the lines exceed {@code budgetBytes}. */

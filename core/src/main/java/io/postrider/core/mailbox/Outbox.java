@@ -83,6 +83,15 @@ public final class Outbox {
         return lastUsedRoute;
     }
 
+    public Route getOrCreateRoute(String destination) {
+        Route route = findRoute(destination);
+        if (route == null) {
+            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0));
+            routes.put(destination, route);
+        }
+        return route;
+    }
+
     public void removeRoute(Route route) {
         routes.remove(route.destination);
         lastUsedRoute = null;
@@ -109,11 +118,7 @@ public final class Outbox {
             controls.add(entry);
             return null;
         }
-        Route route = findRoute(send.mailbox());
-        if (route == null) {
-            route = new Route(new Route.Image(send.mailbox(), ++routeCount, 0, 0, 0, 0));
-            routes.put(route.destination, route);
-        }
+        Route route = getOrCreateRoute(send.mailbox());
         route.entries.add(entry);
         return route;
     }

@@ -2,6 +2,7 @@ package io.postrider.core.shard;
 
 import io.postrider.core.state.ChannelClosure;
 import io.postrider.core.state.Command;
+import io.postrider.core.state.DeletionNotice;
 import io.postrider.core.state.Departure;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.RequestId;
@@ -10,6 +11,7 @@ import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,12 +20,18 @@ import java.util.TreeMap;
 final class CleanupDriver {
     private static final long BATCH_DELAY_MS = 2;
     private static final int MAX_BATCH_SIZE = 2048;
+    private static final int MAX_BATCHED_DESTINATION_COUNT = 16;
 
     private final Leadership leadership;
     private final Map<Integer, DirectoryBatch> batches = new TreeMap<>();
+    private final Map<Long, RouteRelease> routeReleases = new HashMap<>();
     private final DeferredTask flush;
 
-    private record DirectoryBatch(List<NamedLocation> moved, List<NamedLocation> deleted, List<Runnable> callbacks) {}
+    private record DirectoryBatch(
+            List<NamedLocation> moved,
+            List<NamedLocation> deleted,
+            List<DirectoryRequest.Tombstone> tombstones,
+            List<Runnable> callbacks) {}
 
     CleanupDriver(Leadership leadership) {
         this.leadership = leadership;
@@ -38,12 +46,32 @@ final class CleanupDriver {
     }
 
     void removeName(NamedLocation deletion, Runnable onRemoved) {
-        addToBatch(
-                        deletion.name(),
-                        () -> leadership.propose(
-                                new Command.ForgetDeletion(deletion.location().mailboxId()), 0, _ -> onRemoved.run()))
-                .deleted()
-                .add(deletion);
+        long mailboxId = deletion.location().mailboxId();
+        DeletionNotice notice = leadership.state.deletionNotices.getOrDefault(
+                mailboxId, new DeletionNotice(mailboxId, List.of(), List.of()));
+        RouteRelease release = new RouteRelease(leadership, deletion.name(), notice, () -> {
+            routeReleases.remove(mailboxId);
+            DirectoryBatch batch = addToBatch(
+                    deletion.name(),
+                    () -> leadership.propose(new Command.ForgetDeletion(mailboxId), 0, _ -> onRemoved.run()));
+            batch.deleted().add(deletion);
+            if (!notice.destinations().isEmpty()) {
+                batch.tombstones().add(new DirectoryRequest.Tombstone(deletion.name(), notice.destinations()));
+            }
+            if (notice.destinations().size() > MAX_BATCHED_DESTINATION_COUNT) {
+                sendBatches();
+            }
+        });
+        routeReleases.put(mailboxId, release);
+        release.callSources();
+    }
+
+    /** Call it for each attempt of a forced delete whose mailbox is deleted but still has its name. */
+    void onForcedDelete(long mailboxId) {
+        RouteRelease release = routeReleases.get(mailboxId);
+        if (release != null) {
+            release.abandonIfStalled();
+        }
     }
 
     void closeChannel(ChannelClosure closure) {
@@ -62,7 +90,7 @@ final class CleanupDriver {
             if (batch != null) {
                 sendBatch(shardId, batch);
             }
-            batch = new DirectoryBatch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            batch = new DirectoryBatch(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
             batches.put(shardId, batch);
         }
         batch.callbacks().add(onUpdated);
@@ -77,7 +105,9 @@ final class CleanupDriver {
 
     private void sendBatch(int shardId, DirectoryBatch batch) {
         leadership.callShard(
-                shardId, new DirectoryRequest.UpdateLocations(batch.moved(), batch.deleted()), response -> {
+                shardId,
+                new DirectoryRequest.UpdateLocations(batch.moved(), batch.deleted(), batch.tombstones()),
+                response -> {
                     if (response instanceof Failure) {
                         leadership.schedule(500, () -> sendBatch(shardId, batch));
                     } else {

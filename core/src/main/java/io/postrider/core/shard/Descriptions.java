@@ -3,12 +3,16 @@ package io.postrider.core.shard;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.SiteTraffic;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts mailboxes and groups to what clients see of them. */
@@ -63,6 +67,28 @@ final class Descriptions {
                 group.getReplacements().isEmpty()
                         ? null
                         : group.getLatestDefinition().codeHash());
+    }
+
+    static List<OperationResult.DeadLetterSummary> summarizeDeadLetters(Mailbox mailbox) {
+        List<OperationResult.DeadLetterSummary> summaries = new ArrayList<>();
+        mailbox.getDeadLetters().stream()
+                .collect(Collectors.groupingBy(DeadLetter::group, TreeMap::new, Collectors.toList()))
+                .forEach((name, letters) -> {
+                    Group group = mailbox.findGroup(name);
+                    DeadLetter example = letters.stream()
+                            .filter(DeadLetter::isEffect)
+                            .findFirst()
+                            .orElse(letters.getFirst());
+                    summaries.add(new OperationResult.DeadLetterSummary(
+                            group == null
+                                    ? new MailboxDescription.Group(name, "detached", 0, "", 0, null, null)
+                                    : describeGroup(group),
+                            letters.size(),
+                            example.isEffect(),
+                            example.subject(),
+                            example.error()));
+                });
+        return summaries;
     }
 
     private static List<SiteTraffic> sumTraffic(Mailbox mailbox) {

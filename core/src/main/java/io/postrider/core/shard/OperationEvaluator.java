@@ -7,10 +7,12 @@ import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.HeldRequest.Item;
+import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -26,12 +28,14 @@ final class OperationEvaluator {
     private final ShardState state;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
+    private final CleanupDriver cleanup;
     private final CreationVerifier creations;
 
-    OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
+    OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, CleanupDriver cleanup) {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
+        this.cleanup = cleanup;
         state = leadership.state;
         creations = new CreationVerifier(leadership);
     }
@@ -82,7 +86,14 @@ final class OperationEvaluator {
     private @Nullable OperationResult evaluateAbsent(Item item) {
         long mailboxId = item.request.mailboxId();
         if (item.operation instanceof Operation.Delete delete && state.deletions.containsKey(mailboxId)) {
+            if (delete.force()) {
+                cleanup.onForcedDelete(mailboxId);
+            }
             return delete.awaitResult() ? null : OperationResult.COMPLETED;
+        }
+        if (item.operation instanceof Operation.ReleaseRoute && state.deletions.containsKey(mailboxId)) {
+            // The names of two deleted mailboxes that sent to each other must not wait for each other.
+            return OperationResult.COMPLETED;
         }
         item.result = new OperationResult.NotHere(state.findHint(mailboxId));
         return state.reservations.containsKey(mailboxId) ? null : item.result;
@@ -95,9 +106,8 @@ final class OperationEvaluator {
                     yield mailbox.isBlockedByDetach(operation) ? null : requestRetry(item, 0);
                 }
                 OperationResult result = mailbox.requests.findResult(item.request.requestId());
-                Group suspended = mailbox.findSuspendedGroup();
-                yield result == null && operation instanceof Operation.Delete && suspended != null
-                        ? Failures.describeBlockedDeletion(suspended)
+                yield result == null && operation instanceof Operation.Delete
+                        ? DeletionRules.findObstacle(mailbox)
                         : result;
             }
             case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
@@ -146,8 +156,14 @@ final class OperationEvaluator {
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : mailbox.groups) {
-            isHandled &= awaitCommit(group, targetOffset);
+            if (!awaitCommit(group, targetOffset)) {
+                isHandled = false;
+                if (mailbox.getOutboxBytes() == 0 && isPaused(group)) {
+                    return Failures.describeDeadLetters(mailbox, "that pause group '" + group.getName() + "'");
+                }
+            }
         }
+
         if (!isHandled || (mailbox.outbox != null && mailbox.outbox.hasEffectCausedBefore(targetOffset))) {
             return null;
         }
@@ -157,7 +173,10 @@ final class OperationEvaluator {
                         .filter(group -> group.error != null)
                         .map(Descriptions::describeGroup)
                         .toList(),
-                mailbox.getRoutes().stream().map(route -> route.destination).toList());
+                mailbox.getRoutes().stream().map(route -> route.destination).toList(),
+                Descriptions.summarizeDeadLetters(mailbox),
+                mailbox.outbox == null ? 0 : mailbox.outbox.getCompletedCount(),
+                mailbox.hasHandler(Handler.DETACH));
     }
 
     /** The resume token keeps the target fixed across attempts, so that continuous traffic cannot prolong the wait. */
@@ -194,8 +213,10 @@ final class OperationEvaluator {
     }
 
     private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {
-        int fromIndex =
-                letters.isEmpty() ? 0 : Math.clamp(afterId - letters.getFirst().id() + 1, 0, letters.size());
+        int fromIndex = 0;
+        while (fromIndex < letters.size() && letters.get(fromIndex).id() <= afterId) {
+            fromIndex++;
+        }
         int toIndex = fromIndex;
         for (long byteCount = 0; toIndex < letters.size() && byteCount < MAX_PAGE_BYTES; toIndex++) {
             byteCount += Diagnostics.measureDeadLetter(letters.get(toIndex));

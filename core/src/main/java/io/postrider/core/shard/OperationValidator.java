@@ -95,7 +95,7 @@ final class OperationValidator {
                     Operation.Poll _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;
-            case Operation.Refuse _ -> Role.NODE;
+            case Operation.Refuse _, Operation.ReleaseRoute _ -> Role.NODE;
             default -> Role.OPERATOR;
         };
     }

@@ -6,16 +6,21 @@ import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers committed effects: starts a sender for each route with entries, and starts control effects one at a time. */
@@ -83,11 +88,7 @@ final class OutboxDriver {
             sender.addEntry(route.entries.getLast());
         } else {
             startSender(mailbox, route, false);
-            if (mailbox.getRoutes().size() >= MIN_PROBED_ROUTE_COUNT) {
-                for (int count = 0; count < PROBES_PER_NEW_ROUTE; count++) {
-                    probeRoute(mailbox, mailbox.getOrCreateOutbox().selectRouteToProbe());
-                }
-            }
+            probeRoutes(mailbox);
         }
     }
 
@@ -110,12 +111,13 @@ final class OutboxDriver {
         long sequence = outbox.getControlSequence();
         if (control != null && progress.startedSequence != sequence) {
             progress.startedSequence = sequence;
+            probeRoutes(mailbox);
             progress.call = leadership.track(complete -> controlEffects.runEffect(
                     mailbox,
                     control.effect(),
                     sequence,
                     failure -> complete.accept(() -> leadership.propose(
-                            new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure)))));
+                            new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure, true)))));
         } else if (!outbox.hasControls()) {
             controlProgress.remove(mailbox.id);
         }
@@ -132,22 +134,41 @@ final class OutboxDriver {
         confirmation.request();
     }
 
-    /** Removes an idle route whose destination was deleted, instead of keeping it for {@code idleChannelMinutes}. */
+    private void probeRoutes(Mailbox mailbox) {
+        for (int count = 0;
+                count < PROBES_PER_NEW_ROUTE && mailbox.getRoutes().size() >= MIN_PROBED_ROUTE_COUNT;
+                count++) {
+            probeRoute(mailbox, mailbox.getOrCreateOutbox().selectRouteToProbe());
+        }
+    }
+
+    /** Bypasses an idle route whose destination was deleted, instead of keeping it for {@code idleChannelMinutes}. */
     private void probeRoute(Mailbox mailbox, Route route) {
         if (!route.entries.isEmpty()) {
             return;
         }
         long routeId = route.id;
+        long destinationId = route.destinationId;
         long epoch = mailbox.epoch;
+        Consumer<Response> onTombstones = response -> {
+            if (response instanceof DirectoryResponse.Tombstones(List<DirectoryRequest.Tombstone> tombstones)) {
+                List<String> successors = tombstones.stream()
+                        .filter(tombstone -> tombstone.name().equals(route.destination))
+                        .flatMap(tombstone -> tombstone.destinations().stream())
+                        .toList();
+                leadership.proposeLazily(new Command.BypassRoute(
+                        mailbox.id, epoch, route.destination, routeId, destinationId, successors));
+            }
+        };
         leadership.callMailbox(
-                route.destination, route.destinationId, RequestId.NONE, new Operation.Locate(), (_, result) -> {
-                    // A deleted mailbox cannot accept the sends that are queued from now on, so they may start a new
-                    // channel.
+                route.destination, destinationId, RequestId.NONE, new Operation.Locate(), (_, result) -> {
                     if (result instanceof Failure failure
                             && failure.code() == ErrorCode.MAILBOX_NOT_FOUND
                             && route.entries.isEmpty()) {
-                        leadership.proposeLazily(
-                                new Command.FailSends(mailbox.id, epoch, route.destination, routeId, 0, failure));
+                        leadership.callShard(
+                                ShardIds.getDirectoryShard(route.destination),
+                                new DirectoryRequest.ListTombstones(List.of(route.destination)),
+                                onTombstones);
                     }
                 });
     }

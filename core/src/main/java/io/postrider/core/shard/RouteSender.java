@@ -118,23 +118,28 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         }
     }
 
-    /** A message that a deleted mailbox may have accepted must not also reach a new mailbox of the same name. */
+    /**
+     * A deleted mailbox releases the route before its name is free, so a send stays in doubt only if a forced delete could
+     * not reach this mailbox, or after a loss of data. Such a send must not also reach a new mailbox of the same name.
+     */
     @Override
     public void onFailed(Failure failure, boolean inDoubt) {
         proposeConfirmation();
         long inDoubtSequence = inDoubt ? sentSequence : inheritedSequence;
-        if (failure.code() != ErrorCode.SENDER_EXPIRED || acknowledgedSequence > 0) {
-            proposeFailure(inDoubtSequence, failure);
+        Failure doubt = new Failure(failure.code(), failure.message() + "; it may have accepted this message", true);
+        if (inDoubtSequence <= acknowledgedSequence
+                || (failure.code() == ErrorCode.SENDER_EXPIRED && acknowledgedSequence > 0)) {
+            proposeFailure(inDoubtSequence, doubt);
             return;
         }
-        // A destination that still exists expires only a channel that it never accepted a message from.
+        // A destination that still exists has reported its last sequence, or expired a channel that had no message.
+
         opening = leadership.callMailbox(
                 route.destination,
                 route.destinationId,
                 RequestId.NONE,
                 new Operation.Locate(),
-                (_, result) ->
-                        proposeFailure(result instanceof OperationResult.Located ? 0 : inDoubtSequence, failure));
+                (_, result) -> proposeFailure(result instanceof OperationResult.Located ? 0 : inDoubtSequence, doubt));
     }
 
     @Override
@@ -200,7 +205,7 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
 
     private void proposeFailure(long sequence, Failure failure) {
         leadership.propose(
-                new Command.FailSends(mailbox.id, mailbox.epoch, route.destination, route.id, sequence, failure));
+                new Command.FailSends(mailbox.id, mailbox.epoch, route.destination, route.id, sequence, failure, true));
         stopped = true;
     }
 }

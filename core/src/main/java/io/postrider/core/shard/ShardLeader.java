@@ -50,7 +50,7 @@ final class ShardLeader implements ShardListener {
         arrivals = new ArrivalServer(leadership, moves);
         reporter = new ShardReporter(leadership, moves, scheduler);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
-        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
+        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, cleanup));
         reclaimer = new Reconciler(leadership, Reconciler.Round.RECLAIM_NAMES);
         announcer = new Reconciler(leadership, Reconciler.Round.ANNOUNCE_LOCATIONS);
         resolver = new Reconciler(leadership, Reconciler.Round.RESOLVE_CONFLICTS);

@@ -135,9 +135,26 @@ public sealed interface Command {
     record ConfirmSends(long mailboxId, long epoch, String destination, long routeId, long sequence)
             implements OutboxCommand {}
 
-    /** Turns the sends up to {@code sequence} into dead letters. Later ones use a new channel. */
+    /**
+     * Turns the sends up to {@code sequence} into dead letters. Later ones use a new channel.
+     *
+     * @param keepsRoute false in format 1, which removes a route that has no more sends
+     */
     @Tag(21)
-    record FailSends(long mailboxId, long epoch, String destination, long routeId, long sequence, Failure failure)
+    record FailSends(
+            long mailboxId,
+            long epoch,
+            String destination,
+            long routeId,
+            long sequence,
+            Failure failure,
+            boolean keepsRoute)
+            implements OutboxCommand {}
+
+    /** Replaces the idle route to a deleted mailbox with routes to that mailbox's own destinations. */
+    @Tag(43)
+    record BypassRoute(
+            long mailboxId, long epoch, String destination, long routeId, long destinationId, List<String> successors)
             implements OutboxCommand {}
 
     @Tag(22)
@@ -148,5 +165,6 @@ public sealed interface Command {
             long mailboxId,
             long epoch,
             long sequence,
-            @Nullable Failure failure) implements OutboxCommand {}
+            @Nullable Failure failure,
+            boolean addsRoute) implements OutboxCommand {}
 }

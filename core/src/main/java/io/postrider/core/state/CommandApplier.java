@@ -27,7 +27,7 @@ public final class CommandApplier {
         commits = new CommitApplier(state, groups);
         outboxes = new OutboxApplier(state);
         moves = new MoveApplier(state);
-        operations = new OperationApplier(state, groups, moves);
+        operations = new OperationApplier(state, groups, moves, outboxes);
     }
 
     /**
@@ -78,7 +78,10 @@ public final class CommandApplier {
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket());
-            case Command.ForgetDeletion forget -> state.deletions.remove(forget.mailboxId());
+            case Command.ForgetDeletion forget -> {
+                state.deletions.remove(forget.mailboxId());
+                state.deletionNotices.remove(forget.mailboxId());
+            }
             case Command.ForgetClosure forget -> state.closures.remove(forget.closure());
             case Command.DiscardCopy discard -> discardCopy(discard);
             case Command.RaiseEpoch raise -> raiseEpoch(raise);

@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.rpc.Failure;
@@ -19,13 +20,14 @@ public final class Failures {
                         + error.offset() + ": " + error.message());
     }
 
-    /** A deletion cannot be cancelled once it has begun, because other groups may have run {@code onDetach}. */
-    public static Failure describeBlockedDeletion(Group group) {
+    /** {@code mailbox} must have a dead letter. {@code detail} says why that fails the call. */
+    public static Failure describeDeadLetters(Mailbox mailbox, String detail) {
+        DeadLetter first = mailbox.getDeadLetters().getFirst();
         return new Failure(
-                ErrorCode.GROUP_SUSPENDED,
-                describeSuspension(group).message()
-                        + "; the deletion has begun, and completes when the group continues",
-                true);
+                ErrorCode.DEAD_LETTERS,
+                "mailbox '" + mailbox.name + "' has dead letters " + detail + "; the first of "
+                        + mailbox.getDeadLetters().size() + " is '" + first.subject() + "' of group '" + first.group()
+                        + "': " + first.error().message());
     }
 
     public static Failure describeMissingGroup(Mailbox mailbox, String group) {

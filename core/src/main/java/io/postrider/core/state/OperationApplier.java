@@ -29,11 +29,13 @@ final class OperationApplier {
     private final ShardState state;
     private final GroupLifecycle groups;
     private final MoveApplier moves;
+    private final OutboxApplier outboxes;
 
-    OperationApplier(ShardState state, GroupLifecycle groups, MoveApplier moves) {
+    OperationApplier(ShardState state, GroupLifecycle groups, MoveApplier moves, OutboxApplier outboxes) {
         this.state = state;
         this.groups = groups;
         this.moves = moves;
+        this.outboxes = outboxes;
     }
 
     DataResponse.Executed apply(DataRequest.OperationGroup group) {
@@ -82,7 +84,8 @@ final class OperationApplier {
             case Operation.DetachGroup detach ->
                 updateGroup(mailbox, detach.group(), group -> groups.detach(group, detach, requestId));
             case Operation.Move move -> queueMove(mailbox, new PendingMove(requestId, move));
-            case Operation.Delete delete -> deleteMailbox(mailbox, delete);
+            case Operation.Delete delete -> deleteMailbox(mailbox, delete, requestId);
+            case Operation.ReleaseRoute release -> outboxes.releaseRoute(mailbox, release);
             case Operation.SetController controller -> {
                 mailbox.controller = controller.source();
                 yield OperationResult.COMPLETED;
@@ -90,8 +93,7 @@ final class OperationApplier {
             case Operation.OpenSubscription open -> openSubscription(mailbox, open);
             case Operation.Acknowledge acknowledge -> acknowledgeOffset(mailbox, acknowledge);
             case Operation.DeleteSubscription delete -> deleteSubscription(mailbox, delete.name());
-            case Operation.DeleteDeadLetters _ ->
-                new OperationResult.Counted(mailbox.diagnostics == null ? 0 : mailbox.diagnostics.deleteDeadLetters());
+            case Operation.DeleteDeadLetters delete -> DeadLetterApplier.deleteLetters(mailbox, delete.selection());
             case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
         };
@@ -146,14 +148,17 @@ final class OperationApplier {
         return null;
     }
 
-    private @Nullable OperationResult deleteMailbox(Mailbox mailbox, Operation.Delete delete) {
-        Group suspended = mailbox.findSuspendedGroup();
+    private @Nullable OperationResult deleteMailbox(Mailbox mailbox, Operation.Delete delete, RequestId requestId) {
+        boolean isChecked = !requestId.equals(RequestId.NONE);
+        // A mailbox that deletes itself has no caller who could try again, so its deletion begins and then waits.
+        boolean isRefusable = mailbox.findSuspendedGroup() != null || (isChecked && delete.awaitResult());
+        Failure obstacle = isRefusable && !delete.force() ? DeletionRules.findObstacle(mailbox) : null;
+        if (obstacle != null) {
+            return obstacle;
+        }
+        mailbox.hasCheckedDeletion |= isChecked;
         if (delete.force()) {
             state.deleteMailbox(mailbox);
-        } else if (suspended != null) {
-            return mailbox.deleting
-                    ? Failures.describeBlockedDeletion(suspended)
-                    : Failures.describeSuspension(suspended);
         } else {
             mailbox.deleting = true;
             for (Group group : mailbox.groups) {

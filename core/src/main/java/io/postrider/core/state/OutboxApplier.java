@@ -9,8 +9,9 @@ import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Removes delivered effects from outboxes, and turns undeliverable ones into dead letters. */
 final class OutboxApplier {
@@ -48,8 +49,15 @@ final class OutboxApplier {
                     }
                     outbox.resetRoute(route);
                     state.listener.onRouteReset(mailbox, route);
-                    if (route.entries.isEmpty()) {
+                    if (route.entries.isEmpty() && !fail.keepsRoute()) {
                         state.removeRoute(mailbox, route);
+                    }
+                });
+            case Command.BypassRoute bypass ->
+                updateRoute(outbox, bypass.destination(), bypass.routeId(), route -> {
+                    if (route.entries.isEmpty() && route.destinationId == bypass.destinationId()) {
+                        state.removeRoute(mailbox, route);
+                        bypass.successors().forEach(successor -> addRoute(mailbox, successor, route.idleMinutes));
                     }
                 });
             case Command.BindControl bind -> {
@@ -59,11 +67,38 @@ final class OutboxApplier {
             }
             case Command.CompleteControl complete -> {
                 if (complete.sequence() == outbox.getControlSequence()) {
-                    completeControl(mailbox, outbox, complete.failure());
+                    completeControl(mailbox, outbox, complete);
                 }
             }
         }
         state.finishUpdate(mailbox);
+    }
+
+    /** Confirms the sends that a deleted mailbox accepted. The others certainly were not delivered, and use a new channel. */
+    OperationResult releaseRoute(Mailbox mailbox, Operation.ReleaseRoute release) {
+        Outbox outbox = mailbox.outbox;
+        Route route = outbox == null ? null : outbox.findRoute(release.destination());
+        if (outbox != null
+                && route != null
+                && route.destinationId == release.destinationId()
+                && route.channelId == release.channelId()) {
+            while (route.deliveredSequence < release.lastSequence() && !route.entries.isEmpty()) {
+                outbox.completeSend(route);
+            }
+            outbox.resetRoute(route);
+            state.listener.onRouteReset(mailbox, route);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    /** A route without sends leads transitive waits to {@code destination}. */
+    private static void addRoute(Mailbox mailbox, String destination, int idleMinutes) {
+        if (!destination.equals(mailbox.name)) {
+            Outbox outbox = mailbox.getOrCreateOutbox();
+            boolean isNew = outbox.findRoute(destination) == null;
+            Route route = outbox.getOrCreateRoute(destination);
+            route.idleMinutes = isNew ? idleMinutes : Math.min(route.idleMinutes, idleMinutes);
+        }
     }
 
     private static void updateRoute(Outbox outbox, String destination, long routeId, Consumer<Route> update) {
@@ -73,10 +108,13 @@ final class OutboxApplier {
         }
     }
 
-    private void completeControl(Mailbox mailbox, Outbox outbox, @Nullable Failure failure) {
+    private void completeControl(Mailbox mailbox, Outbox outbox, Command.CompleteControl command) {
         OutboxEntry entry = outbox.completeControl();
+        Failure failure = command.failure();
         if (failure != null) {
             addDeadLetter(mailbox, entry, failure);
+        } else if (command.addsRoute()) {
+            addRoute(mailbox, getTarget(entry.effect()).mailbox(), 0);
         } else if (entry.effect() instanceof Effect.DeleteMailbox delete) {
             Route route = outbox.findRoute(delete.mailbox());
             if (route != null && route.entries.isEmpty()) {
@@ -85,16 +123,24 @@ final class OutboxApplier {
         }
     }
 
-    private void addDeadLetter(Mailbox mailbox, OutboxEntry entry, Failure failure) {
-        String subject = switch (entry.effect()) {
-            case Effect.Send send -> "send " + send.mailbox();
-            case Effect.MoveMailbox move -> "moveMailbox " + move.mailbox();
-            case Effect.CreateMailbox create -> "createMailbox " + create.spec().name();
-            case Effect.DeleteMailbox delete -> "deleteMailbox " + delete.mailbox();
-            case Effect.AttachGroups attach -> "attachGroup " + attach.mailbox();
-            case Effect.DetachGroup detach -> "detachGroup " + detach.mailbox();
-            default -> throw new IllegalArgumentException("effect does not use the outbox: " + entry.effect());
+    private record EffectTarget(String functionName, String mailbox) {}
+
+    private static EffectTarget getTarget(Effect effect) {
+        return switch (effect) {
+            case Effect.Send send -> new EffectTarget("send", send.mailbox());
+            case Effect.MoveMailbox move -> new EffectTarget("moveMailbox", move.mailbox());
+            case Effect.CreateMailbox create ->
+                new EffectTarget("createMailbox", create.spec().name());
+            case Effect.DeleteMailbox delete -> new EffectTarget("deleteMailbox", delete.mailbox());
+            case Effect.AttachGroups attach -> new EffectTarget("attachGroup", attach.mailbox());
+            case Effect.DetachGroup detach -> new EffectTarget("detachGroup", detach.mailbox());
+            default -> throw new IllegalArgumentException("effect does not use the outbox: " + effect);
         };
+    }
+
+    private void addDeadLetter(Mailbox mailbox, OutboxEntry entry, Failure failure) {
+        EffectTarget target = getTarget(entry.effect());
+        String subject = target.functionName() + " " + target.mailbox();
         byte[] record = entry.effect() instanceof Effect.Send send
                 ? mailbox.inbox.encodeRecord(new Event(Handler.MESSAGE, state.timeMs, 0, mailbox.name), send.body())
                 : null;
@@ -104,6 +150,7 @@ final class OutboxApplier {
                         subject,
                         record,
                         new HandlerError(
-                                Math.max(0, entry.causeOffset()), failure.code() + ": " + failure.message(), ""));
+                                Math.max(0, entry.causeOffset()), failure.code() + ": " + failure.message(), ""),
+                        record != null && failure.pending());
     }
 }

@@ -34,6 +34,7 @@ public final class ShardState {
     /** Deleted mailboxes that the directory may still list. */
     public final Map<Long, DirectoryRequest.NamedLocation> deletions = new LinkedHashMap<>();
 
+    public final Map<Long, DeletionNotice> deletionNotices = new LinkedHashMap<>();
     public final Set<ChannelClosure> closures = new LinkedHashSet<>();
     public ShardListener listener = ShardListener.NONE;
 
@@ -142,7 +143,10 @@ public final class ShardState {
 
     /** Ends a command's changes to a mailbox: releases consumed events and completes a deletion that has become due. */
     void finishUpdate(Mailbox mailbox) {
-        if (mailbox.deleting && mailbox.groups.length == 0 && mailbox.getOutboxBytes() == 0) {
+        if (mailbox.deleting
+                && mailbox.groups.length == 0
+                && mailbox.getOutboxBytes() == 0
+                && (!mailbox.hasCheckedDeletion || DeletionRules.findObstacle(mailbox) == null)) {
             deleteMailbox(mailbox);
         } else {
             mailbox.releaseConsumedEvents();
@@ -154,6 +158,9 @@ public final class ShardState {
         DirectoryRequest.NamedLocation deletion =
                 new DirectoryRequest.NamedLocation(mailbox.name, getLocation(mailbox));
         deletions.put(mailbox.id, deletion);
+        if (mailbox.hasCheckedDeletion) {
+            deletionNotices.put(mailbox.id, DeletionNotice.of(mailbox));
+        }
         removeMailbox(mailbox);
         mailbox.inbox.clear();
         mailbox.getRoutes().forEach(this::closeChannel);

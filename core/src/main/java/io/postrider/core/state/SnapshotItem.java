@@ -35,4 +35,7 @@ sealed interface SnapshotItem {
 
     @Tag(3)
     record Part(MailboxPart part) implements SnapshotItem {}
+
+    @Tag(4)
+    record Notice(DeletionNotice notice) implements SnapshotItem {}
 }

@@ -26,6 +26,8 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
         for (ByteReader reader = new ByteReader(chunk); reader.hasRemaining(); ) {
             switch (SnapshotItem.CODEC.read(reader)) {
                 case SnapshotItem.Shard shard -> restoreShard(shard);
+                case SnapshotItem.Notice(DeletionNotice notice) ->
+                    state.deletionNotices.put(notice.mailboxId(), notice);
                 case SnapshotItem.Begin next -> {
                     finish();
                     begin = next;

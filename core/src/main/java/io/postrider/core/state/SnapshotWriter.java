@@ -56,6 +56,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 List.copyOf(state.deletions.values()),
                 List.copyOf(state.closures),
                 state.clockMs));
+        state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
         state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null));
         state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId()));
     }

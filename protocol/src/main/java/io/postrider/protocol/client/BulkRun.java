@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Attempts one action on each of many mailboxes, and reports all results or fails the call with a {@link BulkException}. */
@@ -32,6 +33,7 @@ final class BulkRun<R> implements Cancellable {
     private final Call<?> call;
     private final List<Item> items;
     private final Consumer<Map<String, R>> onSucceeded;
+    private Function<BulkException, BulkException> exceptionMapper = Function.identity();
     private @Nullable RequestId firstRequestId;
     private long lastSequence;
     private int doneCount;
@@ -49,6 +51,11 @@ final class BulkRun<R> implements Cancellable {
         this.call = call;
         this.onSucceeded = onSucceeded;
         items = mailboxes.stream().map(Item::new).toList();
+    }
+
+    /** Lets a call that consists of several runs describe all its mailboxes in the exception of this one. */
+    void setExceptionMapper(Function<BulkException, BulkException> mapper) {
+        exceptionMapper = mapper;
     }
 
     /** Calls {@code action} for each item with a valid name. The action must eventually finish its item. */
@@ -159,7 +166,8 @@ final class BulkRun<R> implements Cancellable {
                 : call.getName() + " failed for " + (failed.size() + unknown.size()) + " of " + items.size()
                         + " mailboxes; '" + example.getKey() + "': ";
         PostriderException error = example.getValue();
-        return new BulkException(error.getCode(), summary + error.getMessage(), results, failed, unknown);
+        return exceptionMapper.apply(
+                new BulkException(error.getCode(), summary + error.getMessage(), results, failed, unknown));
     }
 
     /** The state of the action on one mailbox. */

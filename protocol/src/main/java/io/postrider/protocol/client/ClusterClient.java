@@ -39,12 +39,18 @@ public class ClusterClient {
     private final NameLister names;
     private final SelectionCalls selections;
     private final PlacementCalls placements;
+    private final DeadLetterCalls deadLetters;
 
     public ClusterClient(Router router) {
-        this(router, new CallRunner(router.getLoop()), new SessionPool(router.getLoop()), CallOptions.DEFAULT);
+        this(router, new CallRunner(router.getLoop()), new SessionPool(router.getLoop()), CallOptions.DEFAULT, null);
     }
 
-    private ClusterClient(Router router, CallRunner runner, SessionPool sessions, CallOptions options) {
+    private ClusterClient(
+            Router router,
+            CallRunner runner,
+            SessionPool sessions,
+            CallOptions options,
+            @Nullable DeadLetterCalls sharedDeadLetters) {
         this.router = router;
         this.runner = runner;
         this.sessions = sessions;
@@ -52,11 +58,12 @@ public class ClusterClient {
         names = new NameLister(router);
         selections = new SelectionCalls(router, sessions, names);
         placements = new PlacementCalls(router, sessions);
+        deadLetters = sharedDeadLetters == null ? new DeadLetterCalls(selections) : sharedDeadLetters;
     }
 
     /** Returns a view of this client whose calls use {@code newOptions}. */
     public final ClusterClient withOptions(CallOptions newOptions) {
-        return new ClusterClient(router, runner, sessions, newOptions);
+        return new ClusterClient(router, runner, sessions, newOptions, deadLetters);
     }
 
     /** Fetches the catalog's nodes and shards. If no node responds, it returns the cached ones or waits for the first. */
@@ -82,9 +89,15 @@ public class ClusterClient {
         return runner.runCall("createMailboxes", options, call -> placements.createMailboxes(call, copy));
     }
 
-    /** Waits for accepted messages and the outbox, unless {@code force}. */
+    /** Unless {@code force}, waits for accepted messages and effects, and fails instead of discarding a message or dead letter. */
     public final CompletableFuture<Void> deleteMailbox(Selector selector, boolean force) {
-        return applyOperation("deleteMailbox", selector, new Operation.Delete(force, true));
+        return force
+                ? applyOperation("deleteMailbox", selector, new Operation.Delete(true, true))
+                : runner.runCall(
+                        "deleteMailbox",
+                        options,
+                        call -> names.expandSelector(
+                                call, selector, new StagedDeletion(router, sessions, call)::deleteMailboxes));
     }
 
     /** Returns the first {@code limit} names that match {@code glob}, in order. It reads only the directory. */
@@ -193,30 +206,44 @@ public class ClusterClient {
         return waitUntilHandled(selector, WaitOptions.DEFAULT);
     }
 
-    /** Waits until all that was accepted before is handled and committed, and the resulting sends are accepted. */
+    /**
+     * Waits until all that was accepted before is handled and committed, and the resulting effects are delivered. Returns the
+     * groups that have skipped an event, and those that {@code waitOptions} asks for.
+     */
     public final CompletableFuture<List<SuspendedGroup>> waitUntilHandled(Selector selector, WaitOptions waitOptions) {
         return runner.runCall(
                 "waitUntilHandled",
                 options,
                 call -> names.expandSelector(
-                        call, selector, new HandledWaiter(router, sessions, call, waitOptions)::runRound));
+                        call,
+                        selector,
+                        mailboxes ->
+                                new HandledWaiter(router, sessions, call, waitOptions).startWait(selector, mailboxes)));
     }
 
     public final CompletableFuture<List<MailboxDeadLetter>> listDeadLetters(Selector selector) {
-        return runner.runCall("listDeadLetters", options, call -> selections.listDeadLetters(call, selector));
+        return runner.runCall("listDeadLetters", options, call -> deadLetters.listLetters(call, selector));
     }
 
-    /** Returns the number of deleted dead letters. */
     public final CompletableFuture<Long> deleteDeadLetters(Selector selector) {
+        return deleteDeadLetters(selector, false);
+    }
+
+    /**
+     * Deletes the dead letters that this client has listed, or all with {@code force}, and returns their number. Fails for a
+     * mailbox that has dead letters of which it has listed none.
+     */
+    public final CompletableFuture<Long> deleteDeadLetters(Selector selector, boolean force) {
+        return runner.runCall("deleteDeadLetters", options, call -> deadLetters.deleteListed(call, selector, force));
+    }
+
+    /** Deletes those of {@code letters} that still exist, and returns their number. */
+    public final CompletableFuture<Long> deleteDeadLetters(List<? extends DeadLetterReference> letters) {
+        List<DeadLetterReference> copy = List.copyOf(letters);
         return runner.runCall(
                 "deleteDeadLetters",
-                options,
-                call -> selections.executeOperation(
-                        call,
-                        selector,
-                        new Operation.DeleteDeadLetters(),
-                        result -> ((OperationResult.Counted) result).count(),
-                        counts -> call.complete(counts.values().stream().reduce(0L, Long::sum))));
+                options.withAllowEmpty(true),
+                call -> deadLetters.applyToLetters(call, copy, Operation.DeleteDeadLetters::new));
     }
 
     /** Returns the retained {@code ctx.log} lines after {@code afterId}, or none if there is none within {@code waitMs}. */

@@ -12,11 +12,22 @@ public record MailboxDeadLetter(
         String group,
         String subject,
         @Nullable Message message,
-        HandlerError error) {
-    static MailboxDeadLetter of(String mailbox, DeadLetter letter) {
+        HandlerError error,
+        long mailboxId,
+        boolean inDoubt)
+        implements DeadLetterReference {
+    static MailboxDeadLetter of(String mailbox, long mailboxId, DeadLetter letter) {
         byte[] record = letter.record();
         Message message =
                 record == null ? null : Message.readRecord(letter.error().offset(), new ByteReader(record));
-        return new MailboxDeadLetter(mailbox, letter.id(), letter.group(), letter.subject(), message, letter.error());
+        return new MailboxDeadLetter(
+                mailbox,
+                letter.id(),
+                letter.group(),
+                letter.subject(),
+                message,
+                letter.error(),
+                mailboxId,
+                letter.inDoubt());
     }
 }

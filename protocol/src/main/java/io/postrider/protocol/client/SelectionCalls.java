@@ -1,12 +1,10 @@
 package io.postrider.protocol.client;
 
 import io.postrider.protocol.cluster.Topology;
-import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +23,6 @@ final class SelectionCalls {
         this.names = names;
     }
 
-    void listDeadLetters(Call<List<MailboxDeadLetter>> call, Selector selector) {
-        this.<List<MailboxDeadLetter>>runOnSelection(
-                call,
-                selector,
-                item -> readDeadLetters(item, new ArrayList<>()),
-                results -> call.complete(
-                        results.values().stream().flatMap(List::stream).toList()));
-    }
-
     <R> void executeOperation(
             Call<?> call,
             Selector selector,
@@ -48,7 +37,7 @@ final class SelectionCalls {
                 onSucceeded);
     }
 
-    private <R> void runOnSelection(
+    <R> void runOnSelection(
             Call<?> call, Selector selector, Consumer<BulkRun<R>.Item> action, Consumer<Map<String, R>> onSucceeded) {
         names.expandSelector(
                 call,
@@ -84,18 +73,5 @@ final class SelectionCalls {
         Function<OperationResult, EncodedValue> converter =
                 result -> EncodedValue.ofBriefcase(((OperationResult.BriefcaseValue) result).briefcase());
         executeOperation(call, selector, new Operation.GetBriefcase(group), converter, onSucceeded);
-    }
-
-    private static void readDeadLetters(BulkRun<List<MailboxDeadLetter>>.Item item, List<MailboxDeadLetter> letters) {
-        long afterId = letters.isEmpty() ? 0 : letters.getLast().id();
-        item.executeOperation(new Operation.ListDeadLetters(afterId), result -> {
-            List<DeadLetter> page = ((OperationResult.DeadLetters) result).deadLetters();
-            page.forEach(letter -> letters.add(MailboxDeadLetter.of(item.getName(), letter)));
-            if (page.isEmpty()) {
-                item.succeed(letters);
-            } else {
-                readDeadLetters(item, letters);
-            }
-        });
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.protocol.model;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,5 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param id increases within a mailbox
  * @param subject what failed, such as {@code onMessage}, {@code onTimer heartbeat} or {@code send alerts}
  * @param record the message in the {@link EventRecord} layout, or null if the subject has no message
+ * @param inDoubt whether the destination of a send may have accepted it
  */
-public record DeadLetter(long id, String group, String subject, byte @Nullable [] record, HandlerError error) {}
+public record DeadLetter(
+        long id, String group, String subject, byte @Nullable [] record, HandlerError error, boolean inDoubt) {
+    /** Returns whether this is an effect that could not be delivered, and not a skipped event. */
+    public boolean isEffect() {
+        return Arrays.stream(Handler.values()).noneMatch(handler -> subject.startsWith(handler.getFunctionName()));
+    }
+}

@@ -95,11 +95,12 @@ public final class DirectoryRelay {
         @Override
         Request buildRequest(List<Entry> entries) {
             List<String> names = new ArrayList<>();
-            UpdateLocations merged = new UpdateLocations(new ArrayList<>(), new ArrayList<>());
+            UpdateLocations merged = new UpdateLocations(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
             for (Entry entry : entries) {
                 if (entry.item.request instanceof UpdateLocations update) {
                     merged.moved().addAll(update.moved());
                     merged.deleted().addAll(update.deleted());
+                    merged.tombstones().addAll(update.tombstones());
                 } else {
                     entry.item.firstNameIndex = names.size();
                     names.addAll(((LookUp) entry.item.request).names());

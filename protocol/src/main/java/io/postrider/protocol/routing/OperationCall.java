@@ -43,8 +43,9 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
 
     void startByName() {
         boolean anyId = getMailboxId() == 0;
-        // A delete succeeds once its mailbox id is gone, so it must not start from an id that was gone before.
-        if (!(operation instanceof Operation.Delete) && adoptCachedLocation()) {
+        // These succeed once their mailbox id is gone, so they must not start from an id that was gone before.
+        if (!(operation instanceof Operation.Delete || operation instanceof Operation.ReleaseRoute)
+                && adoptCachedLocation()) {
             provisionalId = anyId;
             onLocated();
         } else {

@@ -18,6 +18,8 @@ import java.util.List;
 
 /** Runs operations wherever their mailboxes are, batched per shard and kind of operation. */
 public final class OperationDispatcher {
+    private static final int MAX_BATCHED_ID_COUNT = 256;
+
     private final Locator locator;
     private final OperationBatcher batcher;
     private final ShardCaller shards;
@@ -72,6 +74,11 @@ public final class OperationDispatcher {
         return batcher.addItem(new LaneKey(call.getShardId(), kind, call.isResumed()), call);
     }
 
+    private static boolean hasManyIds(Operation operation) {
+        return operation instanceof Operation.DeleteDeadLetters(Operation.DeadLetterSelection(long _, List<Long> ids))
+                && ids.size() > MAX_BATCHED_ID_COUNT;
+    }
+
     private record LaneKey(int shardId, Object kind, boolean resumed) {}
 
     private final class OperationBatcher extends Batcher<LaneKey, OperationCall> {
@@ -92,6 +99,8 @@ public final class OperationDispatcher {
                         Operation.ReplaceGroup _,
                         Operation.SetController _,
                         Operation.VerifyCreation _ -> first.getOperation().equals(item.getOperation());
+                case Operation.DeleteDeadLetters _ ->
+                    !hasManyIds(first.getOperation()) && !hasManyIds(item.getOperation());
                 default -> true;
             };
         }

@@ -15,7 +15,7 @@ public sealed interface DirectoryRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
-            case ListNames _, Create _, ReleaseLostName _ -> Role.OPERATOR;
+            case ListNames _, ListTombstones _, Create _, ReleaseLostName _ -> Role.OPERATOR;
             case UpdateLocations _, ReconcileLocations _, RestoreNames _ -> Role.NODE;
         };
     }
@@ -47,7 +47,12 @@ public sealed interface DirectoryRequest extends Request {
 
     /** Nodes only. Raises the epochs of moved mailboxes, and removes deleted ones, where the mailbox id matches. */
     @Tag(45)
-    record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted) implements DirectoryRequest {}
+    record UpdateLocations(List<NamedLocation> moved, List<NamedLocation> deleted, List<Tombstone> tombstones)
+            implements DirectoryRequest {}
+
+    /** Answered with the retained {@code Tombstones} whose names match one of the names or globs in {@code patterns}. */
+    @Tag(49)
+    record ListTombstones(List<String> patterns) implements DirectoryRequest {}
 
     /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
     @Tag(46)
@@ -73,4 +78,7 @@ public sealed interface DirectoryRequest extends Request {
     }
 
     record NamedLocation(String name, MailboxLocation location) {}
+
+    /** The mailboxes that the effects of the deleted mailbox {@code name} addressed, so that a transitive wait can reach them. */
+    record Tombstone(String name, List<String> destinations) {}
 }

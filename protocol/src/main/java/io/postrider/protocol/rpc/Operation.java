@@ -101,9 +101,12 @@ public sealed interface Operation {
     @Tag(19)
     record ListDeadLetters(long afterId) implements Read {}
 
-    /** Returns {@code Counted}. */
+    /** Returns {@code Counted}. A null {@code selection} deletes all. */
     @Tag(20)
-    record DeleteDeadLetters() implements Deduplicated {}
+    record DeleteDeadLetters(@Nullable DeadLetterSelection selection) implements Deduplicated {}
+
+    /** The dead letters that a client has listed, and the mailbox that had them. */
+    record DeadLetterSelection(long mailboxId, List<Long> ids) {}
 
     /** Returns the retained {@code LogLines} with ids above {@code afterId}; {@code Pending} while there is none. */
     @Tag(21)
@@ -112,6 +115,11 @@ public sealed interface Operation {
     /** Makes {@code failure} the result of the request id, unless another copy of the request was logged first. */
     @Tag(22)
     record Refuse(Failure failure) implements Deduplicated {}
+
+    /** Tells a source of sends that {@code destination} was deleted after it had accepted those up to {@code lastSequence}. */
+    @Tag(24)
+    record ReleaseRoute(String destination, long destinationId, int channelId, long lastSequence)
+            implements Operation {}
 
     /** Fails unless a creation with {@code groups} and {@code controller} may report success for this existing mailbox. */
     @Tag(23)

@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
@@ -64,11 +65,22 @@ public sealed interface OperationResult
      * The state after a wait.
      *
      * @param nextOffset the offset up to which the wait extended
-     * @param destinations the mailboxes to which this one has an outbox channel, for transitive waits
+     * @param destinations the mailboxes that this one's effects have addressed, for transitive waits
+     * @param effectCount the number of completed effects
      */
     @Tag(9)
-    record Handled(long nextOffset, List<MailboxDescription.Group> suspended, List<String> destinations)
+    record Handled(
+            long nextOffset,
+            List<MailboxDescription.Group> suspended,
+            List<String> destinations,
+            List<DeadLetterSummary> deadLetters,
+            long effectCount,
+            boolean hasDetachHandler)
             implements OperationResult {}
+
+    /** The dead letters of one group. The other components describe its first undelivered effect, or else its first letter. */
+    record DeadLetterSummary(
+            MailboxDescription.Group group, int count, boolean isEffect, String subject, HandlerError error) {}
 
     /** For each message, its int64 offset and then its {@code EventRecord}. Offsets increase, with gaps. */
     @Tag(10)

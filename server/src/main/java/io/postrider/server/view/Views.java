@@ -83,20 +83,37 @@ public final class Views {
 
     public static Object describeSuspendedGroup(SuspendedGroup suspended) {
         return createObject(
-                "mailbox", suspended.mailbox(),
-                "group", suspended.group().name(),
-                "backlog", suspended.group().backlog(),
-                "error", describeError(suspended.group().error()));
+                "mailbox",
+                suspended.mailbox(),
+                "group",
+                suspended.group().name(),
+                "backlog",
+                suspended.group().backlog(),
+                "suspended",
+                suspended.group().error() != null,
+                "deadLetterCount",
+                suspended.deadLetterCount(),
+                "error",
+                describeError(suspended.error()));
     }
 
     public static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
         Message message = deadLetter.message();
         return createObject(
-                "mailbox", deadLetter.mailbox(),
-                "group", deadLetter.group(),
-                "subject", deadLetter.subject(),
-                "message", message == null ? null : describeMessage(message),
-                "error", describeError(deadLetter.error()));
+                "mailbox",
+                deadLetter.mailbox(),
+                "group",
+                deadLetter.group(),
+                "subject",
+                deadLetter.subject(),
+                "message",
+                message == null ? null : describeMessage(message),
+                "error",
+                describeError(deadLetter.error()),
+                "inDoubt",
+                deadLetter.inDoubt(),
+                "id",
+                deadLetter.mailboxId() + "-" + deadLetter.id());
     }
 
     private static Map<String, @Nullable Object> describeLocation(

@@ -165,7 +165,7 @@ class GroupOperationsTest extends ClientFixture {
         sendMessages(mailbox, 1, "loop", 3);
 
         assertThat(awaitBriefcase(mailbox, "looping")).isEqualTo(List.of(1, 3));
-        assertThat(client.deleteDeadLetters(selector).join()).isEqualTo(1);
+        assertThat(client.deleteDeadLetters(selector, true).join()).isEqualTo(1);
     }
 
     @Test

@@ -74,6 +74,8 @@ final class AtomicCommitChecker extends Checker {
         for (Effect effect : run.getEffects()) {
             switch (effect) {
                 case Effect.Send send -> getPending(group.mailbox).sends().add(history.identifyMessage(send.body()));
+                case Effect.DeleteMailbox delete
+                when delete.force() -> history.forcedDeletePatterns.add(delete.mailbox());
                 case Effect.Log log -> getPending(group.mailbox).logTexts().add(log.text());
                 default -> {}
             }
@@ -95,13 +97,27 @@ final class AtomicCommitChecker extends Checker {
             skippedMigrations.add(mailbox.getGroup(letter.group()));
         } else if (letter.subject().startsWith("send ")) {
             SentMessage message = history.identifyMessage(letter);
-            // The acknowledgement may have been lost when the destination was deleted.
+            // Only a forced delete may end before the source has learned what was accepted, and the letter must say so.
             boolean isInDoubt =
-                    message.acceptance != null && message.acceptance.mailbox().isDeletionStarted();
+                    letter.inDoubt() && message.acceptance != null && mayBeDeletedByForce(message.acceptance.mailbox());
             require(
                     getPending(findSource(message)).sends().remove(message) || isInDoubt,
                     () -> message + " became a dead letter after it was delivered or became one");
         }
+    }
+
+    private boolean mayBeDeletedByForce(MailboxHistory mailbox) {
+        return mailbox.phase == MailboxHistory.Phase.DELETED
+                && (mailbox.deletedByForce
+                        || history.forcedDeletePatterns.stream()
+                                .anyMatch(pattern -> pattern.equals(mailbox.name) || pattern.contains("*")));
+    }
+
+    @Override
+    public void onMailboxDeleted(MailboxHistory mailbox) {
+        require(
+                mailbox.deletedByForce || mailbox.state.getDeadLetters().isEmpty(),
+                () -> "a delete without force discarded dead letters of " + mailbox);
     }
 
     private MailboxHistory findSource(SentMessage message) {

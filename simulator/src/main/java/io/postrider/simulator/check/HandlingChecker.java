@@ -215,6 +215,19 @@ final class HandlingChecker extends Checker {
     }
 
     @Override
+    public void onMailboxDeleted(MailboxHistory mailbox) {
+        long unreadOffset = mailbox.state.subscriptions.stream()
+                .filter(subscription -> !subscription.temporary())
+                .mapToLong(subscription -> subscription.cursor())
+                .min()
+                .orElse(retainedOffsets.getOrDefault(mailbox, Long.MAX_VALUE));
+        require(
+                mailbox.deletedByForce
+                        || mailbox.events.stream().skip(unreadOffset).allMatch(event -> event.message() == null),
+                () -> "a delete without force discarded the messages of " + mailbox + " from offset " + unreadOffset);
+    }
+
+    @Override
     public void onGroupRemoved(GroupHistory group) {
         int offset = findDueOffset(group);
         require(

@@ -83,6 +83,9 @@ final class Operator {
     }
 
     void deleteMailbox(String selector, boolean force) {
+        if (force) {
+            history.forcedDeletePatterns.add(selector);
+        }
         MailboxHistory mailbox = history.findConfirmedMailbox(selector);
         calls.trackCall(
                 "deleteMailbox",
@@ -91,7 +94,9 @@ final class Operator {
                 _ -> require(
                         mailbox == null || mailbox.phase == MailboxHistory.Phase.DELETED,
                         () -> "deleteMailbox returned, but " + mailbox + " exists"),
-                ErrorCode.GROUP_SUSPENDED);
+                ErrorCode.GROUP_SUSPENDED,
+                ErrorCode.DEAD_LETTERS,
+                ErrorCode.UNREAD_MESSAGES);
     }
 
     void moveMailbox(String selector, Target target) {
@@ -234,7 +239,8 @@ final class Operator {
                         }
                     }
                 },
-                ErrorCode.GROUP_SUSPENDED);
+                ErrorCode.GROUP_SUSPENDED,
+                ErrorCode.DEAD_LETTERS);
     }
 
     private void checkHandled(GroupHistory group, long endOffset) {
@@ -262,7 +268,10 @@ final class Operator {
     }
 
     void deleteDeadLetters(String selector) {
-        calls.trackCall("deleteDeadLetters", selector, client.deleteDeadLetters(Selector.of(selector)));
+        calls.trackCall(
+                "deleteDeadLetters",
+                selector,
+                client.listDeadLetters(Selector.of(selector)).thenCompose(client::deleteDeadLetters));
     }
 
     void setController(ControllerScope scope, @Nullable String source) {

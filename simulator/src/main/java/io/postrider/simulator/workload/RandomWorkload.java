@@ -125,8 +125,11 @@ public final class RandomWorkload {
         handlers.stop();
         waitUntilFinished();
         if (scheduler.drawChance(0.5)) {
-            drawOperator().deleteMailbox(ALL_MAILBOXES, false);
-            waitUntilFinished();
+            // A refused stage leaves the later ones, and the cleanup then removes the cause.
+            for (int attempt = 0; attempt < 2; attempt++) {
+                drawOperator().deleteMailbox(ALL_MAILBOXES, false);
+                waitUntilFinished();
+            }
         }
     }
 

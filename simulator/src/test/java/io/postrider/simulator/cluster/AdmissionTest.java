@@ -77,7 +77,7 @@ class AdmissionTest {
                 new ClusterRequest.Join(node, new ProcessInfo(1, "", ""), 0),
                 new ClusterRequest.ReportMembership(new Membership(1, 100, List.of(node), List.of())),
                 new DirectoryRequest.ReconcileLocations(List.of()),
-                new DirectoryRequest.UpdateLocations(List.of(), List.of()))) {
+                new DirectoryRequest.UpdateLocations(List.of(), List.of(), List.of()))) {
             assertRefused(Role.OPERATOR, DIRECTORY_SHARD, request, ErrorCode.UNAUTHORIZED);
         }
         TopologySnapshot topology = fixture.cluster.await(

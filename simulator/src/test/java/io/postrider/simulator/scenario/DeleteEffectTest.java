@@ -3,6 +3,8 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.MailboxDeadLetter;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
@@ -32,6 +34,11 @@ class DeleteEffectTest {
     @Test
     void mailboxesCanDeleteEachOther() {
         recreateChild(run -> run.emitEffect(new Effect.DeleteMailbox("parent", false)));
+        scenario.scheduler.runFor(10_000);
+        // The effects that wait for each other become dead letters, which keep their mailboxes.
+        List<MailboxDeadLetter> letters = scenario.cluster.await(scenario.operator.listDeadLetters(Selector.of("*")));
+        assertThat(letters).extracting(MailboxDeadLetter::subject).contains("deleteMailbox child", "send child");
+        scenario.cluster.await(scenario.operator.deleteDeadLetters(letters));
         scenario.finishAndCheck();
         assertThat(List.of(parent.phase, child.phase)).containsOnly(MailboxHistory.Phase.DELETED);
     }

@@ -9,6 +9,7 @@ import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
@@ -165,7 +166,7 @@ public final class Scenario {
     }
 
     public void waitUntilHandled(String name) {
-        cluster.await(operator.waitUntilHandled(Selector.of(name)));
+        cluster.await(operator.waitUntilHandled(Selector.of(name), new WaitOptions(false, false, true)));
     }
 
     /** Waits until {@code call} fails, and requires {@code code} and a message that contains {@code text}. */

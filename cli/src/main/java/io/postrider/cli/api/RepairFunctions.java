@@ -1,0 +1,61 @@
+package io.postrider.cli.api;
+
+import io.postrider.cli.runtime.Arguments;
+import io.postrider.cli.runtime.Namespace;
+import io.postrider.cli.runtime.Options;
+import io.postrider.protocol.client.DeadLetterReference;
+import io.postrider.protocol.client.Selector;
+import io.postrider.server.view.Views;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The script functions that inspect and resolve failed events and effects. */
+final class RepairFunctions {
+    private static final Pattern LETTER_ID = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
+
+    private record Letter(String mailbox, long mailboxId, long id) implements DeadLetterReference {}
+
+    private RepairFunctions() {}
+
+    static void defineFunctions(Namespace globals) {
+        globals.defineFunction("listDeadLetters", call -> {
+            Selector selector = call.getSelector();
+            return call.runOperation(call.getOptions(1), client -> client.listDeadLetters(selector)).stream()
+                    .map(Views::describeDeadLetter)
+                    .toList();
+        });
+        globals.defineFunction("deleteDeadLetters", call -> {
+            Options options = call.getOptions(1, "force");
+            List<Letter> letters = findLetters(call.getValue(0));
+            return call.runOperation(
+                    options,
+                    client -> letters == null
+                            ? client.deleteDeadLetters(call.getSelector(), options.getFlag("force"))
+                            : client.deleteDeadLetters(letters));
+        });
+    }
+
+    /** Returns null if {@code argument} is a selector, and not an array of items of listDeadLetters. */
+    private static @Nullable List<Letter> findLetters(Value argument) {
+        boolean hasLetters = argument.hasArrayElements()
+                && (argument.getArraySize() == 0 || argument.getArrayElement(0).hasMember("mailbox"));
+        return hasLetters ? Arguments.readList(argument, "letters", RepairFunctions::readLetter) : null;
+    }
+
+    private static Letter readLetter(Value letter) {
+        Matcher id = LETTER_ID.matcher(
+                letter.hasMember("id") && letter.hasMember("mailbox")
+                        ? letter.getMember("id").toString()
+                        : "");
+        if (!id.matches()) {
+            throw Arguments.createTypeError(letter, "an item of letters", "an item of listDeadLetters");
+        }
+        return new Letter(
+                Arguments.readString(letter.getMember("mailbox"), "mailbox"),
+                Long.parseLong(id.group(1)),
+                Long.parseLong(id.group(2)));
+    }
+}

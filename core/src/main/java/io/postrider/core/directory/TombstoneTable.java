@@ -1,0 +1,55 @@
+package io.postrider.core.directory;
+
+import io.postrider.protocol.rpc.DirectoryRequest.Tombstone;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** The tombstones of the mailboxes that were deleted last. */
+final class TombstoneTable {
+    private static final int MAX_DESTINATION_COUNT = 8192;
+
+    private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
+    private int destinationCount;
+
+    /** Returns the tombstones, oldest first. */
+    Collection<Tombstone> getAll() {
+        return tombstonesByName.values();
+    }
+
+    /** Also keeps the destinations of earlier mailboxes of that name. */
+    void addTombstone(Tombstone tombstone) {
+        Set<String> destinations = new LinkedHashSet<>(tombstone.destinations());
+        Tombstone previous = tombstonesByName.remove(tombstone.name());
+        if (previous != null) {
+            destinationCount -= previous.destinations().size();
+            previous.destinations().stream().limit(MAX_DESTINATION_COUNT / 2).forEach(destinations::add);
+        }
+        destinationCount += destinations.size();
+        while (destinationCount > MAX_DESTINATION_COUNT && !tombstonesByName.isEmpty()) {
+            destinationCount -=
+                    tombstonesByName.pollFirstEntry().getValue().destinations().size();
+        }
+        tombstonesByName.put(tombstone.name(), new Tombstone(tombstone.name(), List.copyOf(destinations)));
+    }
+
+    List<Tombstone> listMatches(List<String> patterns) {
+        Set<String> names = new LinkedHashSet<>();
+        for (String pattern : patterns) {
+            if (pattern.contains("*")) {
+                tombstonesByName.keySet().stream()
+                        .filter(new Glob(pattern)::matchesName)
+                        .forEach(names::add);
+            } else {
+                names.add(pattern);
+            }
+        }
+        return names.stream()
+                .map(tombstonesByName::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

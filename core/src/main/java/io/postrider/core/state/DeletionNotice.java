@@ -1,0 +1,29 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.SenderIdentity;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What others must learn about a deleted mailbox. The shard keeps it until the name is free.
+ *
+ * @param sources the outboxes that have a channel to the mailbox
+ * @param destinations the content of the mailbox's tombstone
+ */
+public record DeletionNotice(long mailboxId, List<Source> sources, List<String> destinations) {
+    /** The deleted mailbox accepted the sends of {@code mailbox} up to {@code lastSequence}. */
+    public record Source(String mailbox, int channelId, long lastSequence) {}
+
+    static DeletionNotice of(Mailbox mailbox) {
+        return new DeletionNotice(
+                mailbox.id,
+                mailbox.channels.asList().stream()
+                        .filter(channel -> channel.sender.identity().kind() == SenderIdentity.Kind.OUTBOX)
+                        .map(channel ->
+                                new Source(channel.sender.identity().name(), channel.id, channel.getLastSequence()))
+                        .sorted(Comparator.comparingInt(Source::channelId))
+                        .toList(),
+                mailbox.getRoutes().stream().map(route -> route.destination).toList());
+    }
+}

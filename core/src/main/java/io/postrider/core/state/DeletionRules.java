@@ -1,0 +1,55 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a delete without {@code force} would discard. */
+public final class DeletionRules {
+    private DeletionRules() {}
+
+    /** Returns null unless the deletion of {@code mailbox} needs an action of the operator or of a subscriber. */
+    public static @Nullable Failure findObstacle(Mailbox mailbox) {
+        Group suspended = mailbox.findSuspendedGroup();
+        Failure failure = suspended != null
+                ? Failures.describeSuspension(suspended)
+                : mailbox.getDeadLetters().isEmpty()
+                        ? findUnreadMessages(mailbox)
+                        : Failures.describeDeadLetters(mailbox, "that a delete without force does not discard");
+        // A deletion cannot be cancelled once it has begun, because groups may have run onDetach.
+        return failure == null || !mailbox.deleting
+                ? failure
+                : new Failure(
+                        failure.code(),
+                        failure.message() + "; the deletion has begun, and completes when that is resolved",
+                        true);
+    }
+
+    private static @Nullable Failure findUnreadMessages(Mailbox mailbox) {
+        for (Subscription subscription : mailbox.subscriptions) {
+            if (!subscription.temporary() && hasMessageFrom(mailbox, subscription.cursor())) {
+                return describeUnreadMessages(
+                        mailbox,
+                        subscription.cursor(),
+                        "subscription '" + subscription.name() + "' has not acknowledged");
+            }
+        }
+        return hasMessageFrom(mailbox, mailbox.getStartOffset())
+                ? describeUnreadMessages(mailbox, mailbox.getStartOffset(), "no group or subscription has received")
+                : null;
+    }
+
+    private static boolean hasMessageFrom(Mailbox mailbox, long offset) {
+        return mailbox.inbox.findMessage(offset) < mailbox.inbox.getNextOffset();
+    }
+
+    private static Failure describeUnreadMessages(Mailbox mailbox, long offset, String detail) {
+        return new Failure(
+                ErrorCode.UNREAD_MESSAGES,
+                "mailbox '" + mailbox.name + "' has messages from offset " + offset + " that " + detail
+                        + "; only a delete with force discards them");
+    }
+}
