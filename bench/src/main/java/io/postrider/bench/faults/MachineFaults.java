@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** The faults whose cost in latency {@code bench failover} measures. Each lasts for a given time and loses no data. */
 public final class MachineFaults implements AutoCloseable {
-    private static final long NETWORK_DELAY_MICROS = 100 * RunClock.MILLISECOND;
 
     private final PartitionProxy proxy = new PartitionProxy();
     private final Path markerDirectory;
@@ -35,7 +34,8 @@ public final class MachineFaults implements AutoCloseable {
         ISOLATION,
         /** No traffic with the next machine. */
         LOST_LINK,
-        SLOW_NETWORK;
+        SLOW_NETWORK,
+        LOW_BANDWIDTH;
 
         @Override
         public String toString() {
@@ -54,7 +54,8 @@ public final class MachineFaults implements AutoCloseable {
 
     /** Routes the nodes' traffic through the proxy only if one of {@code kinds} needs it, because that costs CPU time. */
     public void configureLinks(List<Kind> kinds, LocalClusterOptions settings) {
-        if (!Collections.disjoint(kinds, List.of(Kind.ISOLATION, Kind.LOST_LINK, Kind.SLOW_NETWORK))) {
+        if (!Collections.disjoint(
+                kinds, List.of(Kind.ISOLATION, Kind.LOST_LINK, Kind.SLOW_NETWORK, Kind.LOW_BANDWIDTH))) {
             settings.setLinkRouter((source, destination) -> proxy.openRoute(
                     new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()),
                     destination.port()));
@@ -76,12 +77,13 @@ public final class MachineFaults implements AutoCloseable {
             case LOST_LINK ->
                 proxy.setBlocked(direction ->
                         direction.crossesBoundaryOf(machineIndex) && direction.crossesBoundaryOf(nextIndex));
-            case SLOW_NETWORK ->
-                proxy.setDelayMicros(direction -> direction.crossesBoundaryOf(machineIndex) ? NETWORK_DELAY_MICROS : 0);
+            case SLOW_NETWORK -> proxy.setDelayed(direction -> direction.crossesBoundaryOf(machineIndex));
+            case LOW_BANDWIDTH -> proxy.setThrottled(direction -> direction.crossesBoundaryOf(machineIndex));
         }
         RunClock.sleepUntil(endMicros);
         proxy.setBlocked(_ -> false);
-        proxy.setDelayMicros(_ -> 0);
+        proxy.setDelayed(_ -> false);
+        proxy.setThrottled(_ -> false);
         listMarkerFiles(processes, machineIndex).filter(Files::exists).forEach(Directories::deleteTree);
         processes.resumeMachine(machineIndex);
         processes.restartMachine(machineIndex);

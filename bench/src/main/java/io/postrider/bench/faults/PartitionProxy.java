@@ -8,10 +8,14 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +26,12 @@ import org.slf4j.LoggerFactory;
 public final class PartitionProxy implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionProxy.class);
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final long DELAY_MICROS = 100 * RunClock.MILLISECOND;
 
     private final Map<Route, ServerSocket> listeners = new HashMap<>();
     private Predicate<Direction> blocked = _ -> false;
-    private volatile ToLongFunction<Direction> delayMicros = _ -> 0;
+    private volatile Predicate<Direction> delayed = _ -> false;
+    private volatile Predicate<Direction> throttled = _ -> false;
 
     /** The traffic from one machine to another, on connections opened by either. */
     public record Direction(int sourceMachine, int destinationMachine) {
@@ -50,9 +56,14 @@ public final class PartitionProxy implements AutoCloseable {
         notifyAll();
     }
 
-    /** Delays each read of up to 64 KiB, which also limits the bandwidth. */
-    public void setDelayMicros(ToLongFunction<Direction> delays) {
-        delayMicros = delays;
+    /** Delays the data of {@code directions} by 100 ms. */
+    void setDelayed(Predicate<Direction> directions) {
+        delayed = directions;
+    }
+
+    /** Limits each connection in {@code directions} to 64 KiB per 100 ms. */
+    void setThrottled(Predicate<Direction> directions) {
+        throttled = directions;
     }
 
     @Override
@@ -105,17 +116,31 @@ public final class PartitionProxy implements AutoCloseable {
     /** Copies until either socket is closed, and then closes both. */
     private void copyBytes(Socket from, Socket to, Direction direction) {
         try (InputStream input = from.getInputStream();
-                OutputStream output = to.getOutputStream()) {
+                OutputStream output = to.getOutputStream();
+                ExecutorService delayedWrites =
+                        Executors.newSingleThreadExecutor(Thread.ofVirtual().factory())) {
             to.setTcpNoDelay(true);
             byte[] buffer = new byte[BUFFER_BYTES];
+            Future<?> lastDelayedWrite = CompletableFuture.completedFuture(null);
             while (true) {
                 int length = input.read(buffer);
-                RunClock.sleepFor(delayMicros.applyAsLong(direction));
+                RunClock.sleepFor(throttled.test(direction) ? DELAY_MICROS : 0);
                 waitUntilUnblocked(direction);
                 if (length < 0) {
                     return;
                 }
-                output.write(buffer, 0, length);
+                long delayMicros = delayed.test(direction) ? DELAY_MICROS : 0;
+                if (delayMicros == 0 && lastDelayedWrite.isDone()) {
+                    output.write(buffer, 0, length);
+                } else {
+                    long dueMicros = RunClock.getMicros() + delayMicros;
+                    byte[] bytes = Arrays.copyOf(buffer, length);
+                    lastDelayedWrite = delayedWrites.submit(() -> {
+                        RunClock.sleepUntil(dueMicros);
+                        output.write(bytes);
+                        return bytes.length;
+                    });
+                }
             }
         } catch (IOException | InterruptedException exception) {
             LOGGER.debug("connection of {} closed", direction, exception);

@@ -28,7 +28,10 @@ final class SlowLeaderCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderCheck.class);
     private static final int MIN_DELAY_MS = 40;
     private static final int MIN_GAIN_FACTOR = 4;
-    private static final int QUERY_TIMEOUT_MS = 5000;
+
+    /** On a congested link the query waits behind the entries. */
+    private static final int QUERY_TIMEOUT_MS = 30_000;
+
     private static final int PING_TIMEOUT_MS = 1000;
     private static final int SUBSTITUTE_DELAY_EXPIRY_MS = 300_000;
 
