@@ -224,7 +224,7 @@ paths:
       summary: Tell whether this node serves
       security: []
       responses:
-        "200": { description: The node has joined and its own shards have leaders. }
+        "200": { description: The node has joined and its replicas have caught up. }
         "503": { description: The node does not serve. }
 components:
   securitySchemes:
