@@ -10,7 +10,7 @@ The [restart rule](restart-rule.md) assumed one directory and one process per no
 | A copy runs beside its original. | Both count as the same voter. | Both sides of a partition had a quorum. 8 to 10 of 48 acknowledged messages were lost. |
 | A backup of the migrated directory is put at the first path. | Its log contains the watermark's batch. | It counted as current. This was found by reading the code. |
 
-With the first two as simulator faults, 10 of the first 288 seeds violated a promise.
+With the first two as simulator faults, 10 of the first 288 seeds violated a promise. With incarnations, the first 6,400 pass.
 
 ## Options
 
@@ -38,6 +38,7 @@ lower one. A voter waits for every member, so no other copy is in any quorum onc
 | Numbers of former members are kept, and travel with queries. | A lagging peer would vote for the old directory of a removed node. |
 | A superseded replica recovers again if it has not yet taken part. Otherwise its process exits. | Two live copies would supersede each other for ever. |
 | The log must end at the watermark, or one batch later. | The third case above. |
+| The first start on format 1 counts as a reboot. | A directory that was left before the upgrade would have the same incarnation, 0. |
 
 The price is two fsyncs per recovery and about 15 bytes per member in each replication message. A peer that cannot write
 its log no longer answers a rebooted replica.

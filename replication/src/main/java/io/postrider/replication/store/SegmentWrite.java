@@ -10,11 +10,15 @@ import java.util.List;
 
 /** Consecutive records of one segment, which are written and synced together. */
 record SegmentWrite(Segment segment, long startPosition, List<LogRecord> records) {
+    /** Invalidates the watermarks of format 1, whose old directories have no incarnation that peers could refuse. */
+    private static final int WATERMARK_VERSION = 2;
+
     /** Returns the watermark that stands for everything up to {@code position} of {@code segment}. */
     static byte[] encodeWatermark(Segment segment, long position) {
-        ByteWriter writer = new ByteWriter(2 * Long.BYTES);
+        ByteWriter writer = new ByteWriter(2 * Long.BYTES + Integer.BYTES);
         writer.writeLong(segment.header().salt());
         writer.writeLong(position);
+        writer.writeInt(WATERMARK_VERSION);
         return writer.getArray();
     }
 

@@ -40,6 +40,9 @@ class SimulationTest {
                         "refusal NOT_ARRIVED",
                         "send failure SENDER_FENCED",
                         "data loss by old disk",
+                        "data loss by old directory",
+                        "data loss by running copy",
+                        "exit of a superseded process",
                         "data loss by empty disk",
                         "data loss by corrupt file",
                         "data loss by destroyed machine");
