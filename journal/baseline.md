@@ -25,3 +25,25 @@ mostly show CPU contention. `docs/performance.md` has measurements on an otherwi
 | Latency p99 while moving, ms | 332 | 1,357 |
 | Set-up, s | 8.2 | 9.4 |
 | Peak resident memory of three nodes, MiB | 9,337 | 4,859 |
+
+## Second reference
+
+Commit `6c70584` is the first whose `campaign` has the lab's timers, relocations and hot mailboxes; see
+[lab-campaign.md](lab-campaign.md). It still has the JavaScript engine and the batching of release 0.4.0. Gains on that load are measured against it, and
+`campaign --baseline` gives the earlier load for comparisons with the tag.
+
+One run on 30 one-core machines with two nodes each, and devices on 12 of them:
+
+```sh
+postrider bench campaign --cluster operator.json --remote-devices --machines 30 --nodes-per-machine 2 --sites 12 \
+    --rate 110000 --mailboxes 6000 --moves-per-minute 150 --duration-seconds 60 --seed 1097280352 --json
+```
+
+It was exact and **not sustained**: the cluster handled 78,663 of 110,000 messages/s. Times are p50 / p99 in milliseconds.
+
+| Period | Acknowledgement | Latency | While moving |
+|---|---|---|---|
+| First minute | 209 / 11,788 | 585 / 80,937 | 41,353 / 81,527 |
+| Second minute | 127 / 2,449 | 461 / 77,529 | 63,472 / 78,119 |
+
+In the second minute, hot mailboxes gave 29,175 of the moving samples. The 1,158 of ordinary mailboxes had 160 / 860.

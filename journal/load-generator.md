@@ -17,7 +17,7 @@ few counters and digests, so the gate stores no messages. Only `faults` writes a
 | Send a probe message with each move | Rejected unbuilt. It weights each move equally, while the target weights each message, so the quick moves of cold mailboxes would dilute the p99. |
 | Raise the output probability of all messages intended during a move | Chosen. It keeps the weighting and adds nothing at 2,000,000 messages/s. A 30 s run at 200,000 messages/s had 2,570 samples, ten times what 1% gives. |
 
-Tiny runs still have few samples (10 in 6 s at 5,000 messages/s and 600 moves a minute), so the count is reported.
+[lab-campaign.md](lab-campaign.md) has the rule that later replaced this one. Tiny runs still have few samples (10 in 6 s at 5,000 messages/s and 600 moves a minute), so the count is reported.
 
 **Evenly spaced outputs.** Every 100th message of a thread requests an output, instead of a random 1%. This removes the
 sampling error from `handledPerSecond`, and the random gaps from the move pause: by calculation, about 9 ms in a 200 ms

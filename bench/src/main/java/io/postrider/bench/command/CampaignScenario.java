@@ -10,6 +10,7 @@ import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.CpuMeter;
 import io.postrider.bench.cluster.OwnedCluster;
 import io.postrider.bench.cluster.Processes;
+import io.postrider.bench.cluster.StageMeter;
 import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.LoadPhase;
@@ -158,18 +159,20 @@ final class CampaignScenario extends Scenario {
         LoadPhase phase = createCampaignPhase();
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
         CampaignPlan plan = createPlan(cluster, phase.rate());
+        StageMeter stageMeter = new StageMeter(cluster.getClient());
         CampaignResult result;
         if (fleetName == null) {
-            result = runDevices(cluster, context, plan, phase, report);
+            result = runDevices(cluster, context, plan, phase, report, stageMeter::startMeasurement);
         } else {
             Coordinator coordinator = new Coordinator(cluster.getClient(), fleetName, plan, phase, gate);
-            result = coordinator.runCampaign(report);
+            result = coordinator.runCampaign(report, stageMeter::startMeasurement);
             summaryLines.add(coordinator.formatSlowSites());
         }
         result.addFigures(report);
         report.addFigure("hotMailboxCount", plan.lab().hotCount())
                 .addFigure("hotMailboxRate", plan.lab().hotShare() * phase.rate())
                 .addFigure("remoteFraction", plan.measureRemoteFraction(cluster.getClient()));
+        summaryLines.add(stageMeter.finishMeasurement(report));
         summaryLines.addAll(result.formatSummary());
     }
 
@@ -185,10 +188,16 @@ final class CampaignScenario extends Scenario {
     }
 
     private CampaignResult runDevices(
-            BenchCluster cluster, LoadContext context, CampaignPlan plan, LoadPhase phase, Report report) {
+            BenchCluster cluster,
+            LoadContext context,
+            CampaignPlan plan,
+            LoadPhase phase,
+            Report report,
+            Runnable beforeLoad) {
         long startMicros = RunClock.getMicros();
         try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
             report.addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
+            beforeLoad.run();
             CpuMeter cpuMeter = new CpuMeter(cluster::readServerCpuSeconds);
             PhaseRecord record = campaign.runPhase(phase, LoadObserver.NONE, running -> {
                 List<BackgroundTask> tasks = startActivities(cluster, campaign, running, report);

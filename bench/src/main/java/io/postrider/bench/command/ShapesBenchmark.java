@@ -3,6 +3,7 @@ package io.postrider.bench.command;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.CpuMeter;
 import io.postrider.bench.cluster.Processes;
+import io.postrider.bench.cluster.StageMeter;
 import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.LoadResult;
@@ -50,7 +51,7 @@ final class ShapesBenchmark extends Benchmark {
 
     private final List<Shape> shapes = new ArrayList<>();
 
-    private record Measurement(Shape shape, LoadResult result) {
+    private record Measurement(Shape shape, LoadResult result, String stageLine) {
         double getP99Ms() {
             return result.window().output().getPercentileMs(99);
         }
@@ -99,7 +100,8 @@ final class ShapesBenchmark extends Benchmark {
                     .forEach(violation -> gate.addViolation("seed " + shape.seed() + ": " + violation));
             if (shapeGate.isExact()) {
                 summaryLines.add(measurements.getLast().formatLine());
-                Progress.printLine("%s", summaryLines.getLast());
+                Progress.printLine(
+                        "%s; %s", summaryLines.getLast(), measurements.getLast().stageLine());
             }
         }
         report.addFigure(
@@ -112,6 +114,7 @@ final class ShapesBenchmark extends Benchmark {
                     report.addFigure("worstSeed", worst.shape().seed())
                             .addFigure("worstLatencyP99Ms", worst.getP99Ms());
                     summaryLines.add("worst p99 " + worst.getP99Ms() + " ms: " + worst.shape());
+                    summaryLines.add(worst.stageLine());
                 });
     }
 
@@ -132,13 +135,12 @@ final class ShapesBenchmark extends Benchmark {
                         shape.effectInterval())
                 .limitRamp(MAX_RAMP_SECONDS)
                 .withBursts(shape.burstFactor());
-        LoadResult result = runOnCluster(
-                shape,
-                phase.getWarmUpSeconds() + seconds,
-                shapeGate,
-                row,
-                (cluster, run) -> run.measureLatency(phase, new CpuMeter(cluster::readServerCpuSeconds), row));
-        return new Measurement(shape, result);
+        return runOnCluster(shape, phase.getWarmUpSeconds() + seconds, shapeGate, row, (cluster, run) -> {
+            StageMeter stageMeter = new StageMeter(cluster.getClient());
+            stageMeter.startMeasurement();
+            LoadResult result = run.measureLatency(phase, new CpuMeter(cluster::readServerCpuSeconds), row);
+            return new Measurement(shape, result, stageMeter.finishMeasurement(row));
+        });
     }
 
     private <T> T runOnCluster(

@@ -62,7 +62,8 @@ public final class Coordinator {
         progress = new SiteProgress(joined, phase, this::printLine);
     }
 
-    public CampaignResult runCampaign(Report report) {
+    /** Calls {@code beforeLoad} when the set-up is complete. */
+    public CampaignResult runCampaign(Report report, Runnable beforeLoad) {
         deleteCoordinatorMailboxes();
         RunMailbox inbox = new RunMailbox(client, mailbox, Target.ANY);
         try {
@@ -73,6 +74,7 @@ public final class Coordinator {
             waitForSites("open their channels", ready, inbox, () -> {});
             report.addFigure("deviceProcessCount", joined.size())
                     .addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
+            beforeLoad.run();
             long delayMs = START_DELAY_MS + (long) START_DELAY_PER_PROCESS_MS * joined.size();
             Futures.joinAll(sendToProcesses(new FleetMessage.StartTime(System.currentTimeMillis() + delayMs)));
             Progress.printLine("the load starts in %d ms, with %d s of warm-up", delayMs, phase.getWarmUpSeconds());

@@ -4,9 +4,9 @@ import java.util.function.IntFunction;
 
 /** Estimates a capacity: doubles the rate until it is not sustained, and repeats that rate while the throughput still rises. */
 final class CapacitySearch {
-    private static final int MAX_PROBE_COUNT = 20;
-    /** Compilers raise the throughput of cold nodes in steps, so one probe without a gain does not end the search. */
-    private static final int MAX_PROBES_WITHOUT_GAIN = 2;
+    private static final int MAX_PROBE_COUNT = 30;
+    /** Compilers raise the throughput of cold nodes in steps, so a few probes without a gain do not end the search. */
+    private static final int MAX_PROBES_WITHOUT_GAIN = 4;
 
     private static final double MIN_GAIN = 1.1;
 

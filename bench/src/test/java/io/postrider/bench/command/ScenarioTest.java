@@ -21,6 +21,7 @@ import io.postrider.bench.shapes.ShapeRun;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.StageLatency;
 import io.postrider.protocol.model.Target;
 import io.postrider.script.resource.TextResources;
 import io.postrider.server.local.LocalCluster;
@@ -95,6 +96,7 @@ class ScenarioTest {
             JsonNode result = runOnCluster(
                     "campaign --moves-per-minute 1200 --chain-length 1 --senders-per-mailbox 3 --groups 3");
             assertThat(result.get("messageCount").asInt()).isPositive();
+            assertHasEveryStage(result);
             assertThat(result.fieldNames())
                     .toIterable()
                     .contains("seed", "handledPerSecond", "ackP99Ms", "latencyP99Ms", "movesPerMinute", "setupMs");
@@ -116,6 +118,7 @@ class ScenarioTest {
                     JsonNode result = runOnCluster("campaign --remote-devices test --sites 4 " + flags);
                     assertThat(result.get("deviceProcessCount").asInt()).isEqualTo(2);
                     assertThat(result.get("mailboxes").asInt()).isEqualTo(20);
+                    assertHasEveryStage(result);
                 }
             } finally {
                 processes.forEach(Thread::interrupt);
@@ -191,6 +194,7 @@ class ScenarioTest {
                             + ",chainLength=2,fanIn=3,movedPercent=25,reconnectedPercent=25,effectInterval=5"
                             + ",bodyKind=%s,container=%s,timers=%s".formatted(bodyKind, container, timers));
             assertThat(result.at("/shapes/0/moveCount").asInt()).isGreaterThanOrEqualTo(3);
+            assertHasEveryStage(result.at("/shapes/0"));
             assertThat(result.get("worstLatencyP99Ms")).isEqualTo(result.at("/shapes/0/latencyP99Ms"));
         }
 
@@ -333,6 +337,13 @@ class ScenarioTest {
             cluster.getClient().createMailbox(cluster.getPrefix() + "rig").join();
             report.addFigure("sustained", false);
         }
+    }
+
+    private static void assertHasEveryStage(JsonNode result) {
+        assertThat(StageLatency.Stage.values())
+                .allMatch(stage ->
+                        result.at("/stages/" + stage.getLabel() + "/p99Ms").asDouble() > 0);
+        assertThat(result.at("/worstStage/machine").asText()).startsWith("machine-");
     }
 
     private static CommandLine createCommandLine() {

@@ -149,6 +149,8 @@ class HttpApiTest {
                 cluster.sendRequest(0, cluster.file.token(), "GET /metrics", "").text();
         assertThat(metrics)
                 .containsPattern("postrider_replicas [1-9]")
+                .containsPattern(
+                        "postrider_stage_seconds_bucket\\{shard=\"\\d+\",stage=\"replication\",le=\"\\+Inf\"} \\d")
                 .contains("postrider_accepted_messages_total{shard=");
         assertThat(Programs.runProgram(new ProcessBuilder("promtool", "check", "metrics"), metrics))
                 .isEmpty();
