@@ -134,6 +134,9 @@ public final class Channel {
             waiters = new ArrayList<>(1);
         }
         waiters.add(new Waiter(deliveredBytes, barrier));
+        if (channel != null) {
+            channel.skipPacing();
+        }
         notifyWaiters();
     }
 

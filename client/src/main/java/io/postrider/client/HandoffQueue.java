@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.sending.BatchClock;
 import io.postrider.protocol.sending.SendChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * Carries messages from producer threads to the event loop, and bounds the unacknowledged bytes.
  *
  * <p>Producers copy into a shared segment under one lock. The first message wakes the loop; while messages keep coming,
- * the loop collects them on a timer, so a busy producer makes no system call.
+ * the loop collects them for each batch, so a busy producer makes no system call.
  *
  * <p>A channel is full at {@link #CHANNEL_LIMIT_BYTES}. Above the client's limit, only channels with an empty buffer
  * take a message, so that blocked mailboxes cannot stop the others. At twice that limit all channels are full.
@@ -27,9 +28,8 @@ final class HandoffQueue {
     /** Lets batches leave and acknowledgements arrive while the channels just filled are still in the CPU cache. */
     private static final int SEGMENTS_PER_TASK = 2;
 
-    private static final long POLL_INTERVAL_MICROS = 500;
-
     private final EventLoop loop;
+    private final BatchClock batchClock;
     private final long clientLimitBytes;
     private final Object lock = new Object();
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
@@ -42,8 +42,9 @@ final class HandoffQueue {
     private long releasedBytes;
     private final CoalescedTask publication;
 
-    HandoffQueue(EventLoop loop, long clientLimitBytes) {
+    HandoffQueue(EventLoop loop, BatchClock batchClock, long clientLimitBytes) {
         this.loop = loop;
+        this.batchClock = batchClock;
         this.clientLimitBytes = clientLimitBytes;
         publication = new CoalescedTask(loop::execute, this::publishReleasedBytes);
     }
@@ -161,10 +162,7 @@ final class HandoffQueue {
                 }
             }
         }
-        loop.schedule(
-                Math.max(POLL_INTERVAL_MICROS, TimeUnit.MILLISECONDS.toMicros(loop.getBatchIntervalMs()) / 5),
-                TimeUnit.MICROSECONDS,
-                this::pollSegments);
+        loop.schedule(batchClock.takeStreamDelayNs(), TimeUnit.NANOSECONDS, this::pollSegments);
     }
 
     private static final class Segment {

@@ -27,7 +27,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class TransportLoop implements EventLoop, Network {
     private final Transport transport;
     private final int index;
     private final Executor executor;
-    private final IntSupplier batchIntervalMs = BatchInterval.createSupplier();
+
     private final RandomGenerator random = new SplittableRandom(Handshake.RANDOM.nextLong());
     private final @Nullable Receiver[] receivers = new Receiver[FRAME_TYPES.length];
     private final List<Consumer<Peer>> disconnectListeners = new ArrayList<>();
@@ -87,11 +86,6 @@ public final class TransportLoop implements EventLoop, Network {
     @Override
     public RandomGenerator getRandom() {
         return random;
-    }
-
-    @Override
-    public int getBatchIntervalMs() {
-        return batchIntervalMs.getAsInt();
     }
 
     /** Discards {@code task} if the transport is closed. */

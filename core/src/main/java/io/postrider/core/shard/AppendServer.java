@@ -3,7 +3,6 @@ package io.postrider.core.shard;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
@@ -49,7 +48,7 @@ final class AppendServer {
     private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
     private long queuedBytes;
 
-    private record Batch(Slice runs, Consumer<Response> responder, long arrivalMs, long arrivalNs) {}
+    private record Batch(Slice runs, boolean isOutput, Consumer<Response> responder, long arrivalMs, long arrivalNs) {}
 
     AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
@@ -72,13 +71,14 @@ final class AppendServer {
     private void enqueueBatch(Slice runs, Role role, Consumer<Response> responder) {
         Batch batch = new Batch(
                 runs,
+                role == Role.NODE,
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
         if (queuedBytes > MAX_QUEUED_BYTES) {
             proposeExcept(batch, _ -> Reason.THROTTLED);
         } else {
-            (role == Role.NODE ? outboxBatches : clientBatches).add(batch);
+            (batch.isOutput() ? outboxBatches : clientBatches).add(batch);
             queuedBytes += runs.length();
             admitBatches();
         }
@@ -119,8 +119,9 @@ final class AppendServer {
             if (leadership.log.isDiskFull()) {
                 proposeExcept(batch, _ -> Reason.DISK_FULL);
             } else if (moves.throttledMailboxIds.isEmpty()
-                    && leadership.state.store.getRecordCount() <= maxBacklogCount) {
-                proposeRuns(batch.runs(), batch.responder());
+                    && leadership.state.store.getRecordCount() <= maxBacklogCount
+                    && !hasDepartedMailbox(batch.runs())) {
+                proposeRuns(batch.runs(), batch.isOutput(), batch.responder());
             } else {
                 proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
             }
@@ -147,7 +148,24 @@ final class AppendServer {
                 : Math.clamp(MAX_FOLLOWER_LAG_BYTES - lagBytes, MIN_PENDING_BYTES, MAX_PENDING_BYTES);
     }
 
+    private boolean hasDepartedMailbox(Slice runs) {
+        int end = runs.offset() + runs.length();
+        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+            if (hasDeparted(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasDeparted(long mailboxId) {
+        return leadership.state.findHint(mailboxId) != null && !leadership.state.reservations.containsKey(mailboxId);
+    }
+
     private @Nullable Reason findRefusalReason(long mailboxId, long maxBacklogCount) {
+        if (hasDeparted(mailboxId)) {
+            return Reason.NOT_HERE;
+        }
         Mailbox mailbox = leadership.state.findMailbox(mailboxId);
         if (mailbox != null && !mailbox.deleting && mailbox.inbox.getEventCount() > maxBacklogCount) {
             reporter.onBacklogRefusal(mailbox);
@@ -159,12 +177,12 @@ final class AppendServer {
         return moves.throttledMailboxIds.contains(mailboxId) ? Reason.THROTTLED : null;
     }
 
-    private void proposeRuns(Slice runs, Consumer<Response> responder) {
+    private void proposeRuns(Slice runs, boolean isOutput, Consumer<Response> responder) {
         leadership.counters.acceptedBytes += runs.length();
         List<Integer> destinations = moves.listDestinations(runs);
-        leadership.propose(
-                new Command.AppendRuns(runs),
-                runs.length(),
+        leadership.entries.proposeMessages(
+                runs,
+                isOutput,
                 destinations.isEmpty()
                         ? responder
                         : response -> responder.accept(new DataResponse.Appended(
@@ -201,7 +219,7 @@ final class AppendServer {
             batch.responder().accept(new DataResponse.Appended(refusals));
             return;
         }
-        proposeRuns(admitted.toSlice(), response -> {
+        proposeRuns(admitted.toSlice(), batch.isOutput(), response -> {
             for (RunRefusal refusal : ((DataResponse.Appended) response).refusals()) {
                 refusals.add(new RunRefusal(
                         admittedIndexes.getInt(refusal.runIndex()),

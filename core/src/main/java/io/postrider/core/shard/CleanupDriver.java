@@ -40,7 +40,7 @@ final class CleanupDriver {
 
     void releaseDeparture(Departure departure) {
         String name = departure.mailbox().name;
-        addToBatch(name, () -> leadership.propose(new Command.Release(departure.getKey())))
+        addToBatch(name, () -> leadership.proposeLazily(new Command.Release(departure.getKey())))
                 .moved()
                 .add(new NamedLocation(name, departure.getDestination()));
     }

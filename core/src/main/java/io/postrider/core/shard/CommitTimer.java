@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitTimer {
     private static final int COHORT_INTERVAL_MS = 10;
+    private static final int IDLE_CHECK_INTERVAL_MS = 200;
 
     /** Spreads the commits of a checkpoint, so that new messages do not wait behind them. */
     private static final int CHECKPOINT_COHORT_SIZE = 1024;
@@ -44,10 +45,7 @@ final class CommitTimer {
         this.leadership = leadership;
         this.commitRequester = commitRequester;
         settings = leadership.context.settings();
-        // Each check that finds aged runs costs a log entry.
-        int delayMs =
-                Math.max(COHORT_INTERVAL_MS, 10 * leadership.context.loop().getBatchIntervalMs());
-        deadlineCheck = new DeferredTask(leadership, delayMs, this::commitDueRuns);
+        deadlineCheck = new DeferredTask(leadership, IDLE_CHECK_INTERVAL_MS, this::commitDueRuns);
     }
 
     /** Sets the deadline for the groups that are added next. */
@@ -66,7 +64,8 @@ final class CommitTimer {
         }
     }
 
-    private void commitDueRuns() {
+    /** Called before each batch, so that under load these commits need no batch of their own. */
+    void commitDueRuns() {
         long nowMs = leadership.getMonotonicMs();
         if (advancePeriod(nowMs) && period <= lastCheckpointPeriod && lastCheckpointCohort == null) {
             startCheckpoint(nowMs);

@@ -34,6 +34,7 @@ public final class DataShard implements ShardService {
     private final ShardContext context;
     private CommandApplier applier;
     private @Nullable ReplicatedLog log;
+    private @Nullable Leadership leadership;
     private @Nullable ShardLeader leader;
     private long checkpointIndex;
     private long lastAppliedNs;
@@ -57,8 +58,8 @@ public final class DataShard implements ShardService {
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of(), 0);
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
         lastAppliedNs = context.loop().getNanoTime();
-        if (attachment != null) {
-            counters.stages.addSample(Stage.REPLICATION, lastAppliedNs - proposal.proposedAtNs());
+        if (attachment != null && leadership != null) {
+            leadership.entries.onEntryApplied(lastAppliedNs - proposal.proposedAtNs());
         }
         if (leader != null) {
             leader.onEntryApplied();
@@ -76,8 +77,8 @@ public final class DataShard implements ShardService {
     @Override
     public void onLeadershipAcquired(long term) {
         long idleMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - lastAppliedNs);
-        leader = new ShardLeader(
-                new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs), !hasLed);
+        leadership = new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs);
+        leader = new ShardLeader(leadership, !hasLed);
         state.listener = leader;
         hasLed = true;
     }
@@ -88,6 +89,7 @@ public final class DataShard implements ShardService {
             leader.close();
         }
         leader = null;
+        leadership = null;
         state.listener = ShardListener.NONE;
     }
 

@@ -3,16 +3,19 @@ package io.postrider.core.shard;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the commands of a {@link Leadership} into log entries, and paces those under load. */
+/** Collects the commands of a {@link Leadership} into log entries. */
 final class EntryBuffer {
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int COMMAND_BYTES = 48;
@@ -20,33 +23,16 @@ final class EntryBuffer {
         Stage.ENTRY_BATCHING, Stage.COMMIT_BATCHING, Stage.OUTPUT_ENTRY_BATCHING
     };
 
-    // From 8 MiB/s, an entry for every request would cost a tenth more CPU time. See journal/entry-pacing.md.
-    private static final int BUSY_WINDOW_MS = 125;
-    private static final int BUSY_WINDOW_BYTES = 1 << 20;
-    private static final int BUSY_INTERVAL_MS = 3;
-
-    // From 300,000 messages/s a shard is near the capacity of its loop, which larger entries raise.
-    private static final int PEAK_WINDOW_MESSAGES = 300 * BUSY_WINDOW_MS;
-    private static final int PEAK_INTERVAL_MS = 12;
-
-    /** An entry of this size indicates a stream of messages, whose next entries the loop's batch interval paces. */
-    private static final int MIN_STREAM_ENTRY_BYTES = 1 << 10;
-
     private final Leadership leadership;
     private final EventLoop loop;
     private final List<Proposal> proposals = new ArrayList<>();
     private final IntArrayList proposalBytes = new IntArrayList();
     private final DeferredTask flush;
-    private final DeferredTask lazyFlush;
-    private final DeferredTask pacedFlush;
-    private final DeferredTask busyFlush;
+    private final EntryPacer pacer;
+    private @Nullable Cancellable timer;
     private long bufferedBytes;
-    private long windowEndMs = Long.MIN_VALUE;
-    private long windowBytes;
-    private long windowStartMessageCount;
-    private boolean busy;
-    private boolean nearPeak;
-    private long streamEndMs = Long.MIN_VALUE;
+    private long messageBytes;
+    private boolean isUrgent;
 
     /** A log entry with the receivers of its commands' responses. */
     record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks, long proposedAtNs) {
@@ -62,10 +48,7 @@ final class EntryBuffer {
         this.leadership = leadership;
         loop = leadership.context.loop();
         flush = new DeferredTask(leadership, 0, this::flushProposals);
-        pacedFlush = new DeferredTask(leadership, () -> loop.getBatchIntervalMs() * 3L / 4, this::flushProposals);
-        busyFlush = new DeferredTask(
-                leadership, () -> nearPeak ? PEAK_INTERVAL_MS : BUSY_INTERVAL_MS, this::flushProposals);
-        lazyFlush = new DeferredTask(leadership, () -> 2L * loop.getBatchIntervalMs(), this::flushProposals);
+        pacer = new EntryPacer(loop.getNanoTime());
     }
 
     long getBufferedBytes() {
@@ -73,26 +56,24 @@ final class EntryBuffer {
     }
 
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        boolean isCpuScarce = nearPeak || (pacedFlush.isRequested() && leadership.isCoreBusy());
-        boolean isPaced = isCpuScarce
-                ? !(command instanceof Command.MoveCommand)
-                : command instanceof Command.AppendRuns
-                        || command instanceof Command.RunCommand
-                        || command instanceof Command.Tick;
-        boolean isFlushPending = pacedFlush.isRequested() || busyFlush.isRequested();
-        if (!isPaced
-                || !isFlushPending
-                || bufferedBytes + payloadBytes >= (isCpuScarce ? MAX_ENTRY_BYTES : MAX_ENTRY_BYTES / 4)) {
-            flush.request();
-        }
         addCommand(command, payloadBytes, callback);
+        requestEntry(true);
     }
 
-    void proposeLazily(Command command) {
-        if (!busyFlush.isRequested()) {
-            lazyFlush.request();
-        }
-        addCommand(command, 0, null);
+    void proposeLazily(Command command, long payloadBytes) {
+        addCommand(command, payloadBytes, null);
+        requestEntry(false);
+    }
+
+    void proposeMessages(Slice runs, boolean isOutput, Consumer<Response> callback) {
+        addCommand(new Command.AppendRuns(runs), runs.length(), callback);
+        messageBytes += runs.length();
+        requestEntry(isOutput || pacer.justifiesEntry(messageBytes));
+    }
+
+    void onEntryApplied(long elapsedNs) {
+        pacer.onEntryApplied(elapsedNs);
+        leadership.counters.stages.addSample(Stage.REPLICATION, elapsedNs);
     }
 
     void defer(Command command, int maxCount) {
@@ -123,35 +104,37 @@ final class EntryBuffer {
         bufferedBytes += COMMAND_BYTES + payloadBytes;
     }
 
-    /** Counts the buffered commands, and returns whether the last window had enough of them to pace entries. */
-    private boolean measureLoad() {
-        long nowMs = leadership.getMonotonicMs();
-        if (nowMs >= windowEndMs) {
-            busy = windowBytes >= BUSY_WINDOW_BYTES && nowMs < windowEndMs + BUSY_WINDOW_MS;
-            nearPeak = busy && leadership.counters.acceptedMessages - windowStartMessageCount >= PEAK_WINDOW_MESSAGES;
-            windowStartMessageCount = leadership.counters.acceptedMessages;
-            windowEndMs = nowMs + BUSY_WINDOW_MS;
-            windowBytes = 0;
+    private void requestEntry(boolean isCommandUrgent) {
+        if (bufferedBytes >= MAX_ENTRY_BYTES) {
+            flush.request();
         }
-        // One large message is not a stream.
-        windowBytes += Math.min(bufferedBytes, MAX_ENTRY_BYTES / 4);
-        return busy;
+        if (flush.isRequested() || isUrgent || (timer != null && !isCommandUrgent)) {
+            return;
+        }
+        isUrgent = isCommandUrgent;
+        cancelTimer();
+        long nowNs = loop.getNanoTime();
+        long delayNs = isUrgent ? pacer.getUrgentDelayNs(nowNs) : pacer.getStreamDelayNs(nowNs);
+        if (delayNs == 0) {
+            flush.request();
+        } else {
+            timer = loop.schedule(delayNs, TimeUnit.NANOSECONDS, flush::request);
+        }
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
     }
 
     private void flushProposals() {
-        if (!proposals.isEmpty() && !busy && loop.getBatchIntervalMs() == 0) {
-            leadership.beforeUnpacedEntry.run();
-        }
-        if (!proposals.isEmpty() && measureLoad()) {
-            busyFlush.request();
-        }
-        if (bufferedBytes >= MIN_STREAM_ENTRY_BYTES) {
-            streamEndMs = leadership.getMonotonicMs() + 2L * loop.getBatchIntervalMs();
-        }
-        if (!proposals.isEmpty() && leadership.getMonotonicMs() < streamEndMs) {
-            pacedFlush.request();
+        if (proposals.isEmpty()) {
+            return;
         }
         long nowNs = loop.getNanoTime();
+        pacer.onEntryProposed(nowNs, messageBytes);
         for (Stage stage : BATCHING_STAGES) {
             leadership.counters.stages.finishWait(stage, nowNs);
         }
@@ -166,5 +149,8 @@ final class EntryBuffer {
         proposals.clear();
         proposalBytes.clear();
         bufferedBytes = 0;
+        messageBytes = 0;
+        isUrgent = false;
+        cancelTimer();
     }
 }

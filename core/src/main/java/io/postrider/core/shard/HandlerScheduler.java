@@ -113,6 +113,7 @@ final class HandlerScheduler {
     }
 
     private void dispatchWork() {
+        commitTimer.commitDueRuns();
         Mailbox[] mailboxes = changedMailboxes.toArray(new Mailbox[0]);
         changedMailboxes = new ArrayList<>(mailboxes.length);
         for (int index = 0; index < mailboxes.length; index++) {
@@ -241,11 +242,14 @@ final class HandlerScheduler {
                     ? 16 + send.mailbox().length() + send.body().length
                     : 64;
         }
-        leadership.propose(
-                new Command.Commit(
-                        allocateRunId(group), handler, group.proposedOffset, briefcase, effects, timerChanges),
-                byteCount + 32L * timerChanges.size(),
-                null);
+        Command commit = new Command.Commit(
+                allocateRunId(group), handler, group.proposedOffset, briefcase, effects, timerChanges);
+        byteCount += 32L * timerChanges.size();
+        if (effects.isEmpty() && !group.mailbox.watched) {
+            leadership.entries.proposeLazily(commit, byteCount);
+        } else {
+            leadership.propose(commit, byteCount, null);
+        }
 
         leadership.counters.commits++;
         if (!effects.isEmpty()) {

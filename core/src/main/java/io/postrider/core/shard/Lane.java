@@ -164,8 +164,7 @@ final class Lane {
      * idle while the backlog grows. One delayed batch may be a pause of the process. See journal/handler-time-slice.md.
      */
     private int chooseMinTimeSliceMs() {
-        long delayMs = Math.min(Math.min(handOffMs, previousHandOffMs), MAX_TIME_SLICE_MS);
-        return (int) Math.max(leadership.context.loop().getBatchIntervalMs(), delayMs);
+        return (int) Math.min(Math.min(handOffMs, previousHandOffMs), MAX_TIME_SLICE_MS);
     }
 
     /** Returns the number of groups removed from {@code queue}. */

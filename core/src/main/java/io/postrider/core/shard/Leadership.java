@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as the leader of a data shard. Its proposals, tasks and calls all end with the term. */
 final class Leadership {
-    /** Twice the interval of a core that has idle time. */
-    private static final int BUSY_CORE_BATCH_INTERVAL_MS = 40;
 
     final ShardContext context;
     final ShardState state;
@@ -33,14 +31,12 @@ final class Leadership {
     final long term;
     final ShardCounters counters;
 
-    /** Runs before an entry under light load, so that commands which would soon need their own entry can join it. */
-    Runnable beforeUnpacedEntry = () -> {};
-
     final GrowthControl growth;
     final ShardClock clock;
+    final EntryBuffer entries;
 
     private final Set<Call> calls = new LinkedHashSet<>();
-    private final EntryBuffer entries;
+
     private boolean ended;
 
     /** A task or call that is cancelled when the term ends. */
@@ -75,11 +71,6 @@ final class Leadership {
         return Math.floorDiv(context.loop().getNanoTime(), 1_000_000);
     }
 
-    /** Returns whether this node has one core, which is nearly saturated. */
-    boolean isCoreBusy() {
-        return context.loop().getBatchIntervalMs() >= BUSY_CORE_BATCH_INTERVAL_MS;
-    }
-
     long getPendingBytes() {
         return entries.getBufferedBytes() + log.getPendingBytes();
     }
@@ -93,9 +84,9 @@ final class Leadership {
         entries.propose(command, payloadBytes, callback);
     }
 
-    /** Adds a command that is not worth an entry of its own unless no other follows within two batch intervals. */
+    /** Adds a command that is not worth an entry of its own while messages keep causing entries. */
     void proposeLazily(Command command) {
-        entries.proposeLazily(command);
+        entries.proposeLazily(command, 0);
     }
 
     /** Adds a command that waits for the next entry, until {@code maxCount} commands are waiting. */

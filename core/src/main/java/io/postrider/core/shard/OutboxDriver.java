@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers committed effects: starts a sender for each route with entries, and starts control effects one at a time. */
 final class OutboxDriver {
-    private static final int CONFIRMATION_DELAY_MS = 10;
+
     private static final int MIN_PROBED_ROUTE_COUNT = 16;
 
     /** With this many probes for each new route, most routes lead to mailboxes that exist. */
@@ -51,8 +51,7 @@ final class OutboxDriver {
     OutboxDriver(Leadership leadership) {
         this.leadership = leadership;
         controlEffects = new ControlEffectRunner(leadership);
-        confirmation = new DeferredTask(leadership, CONFIRMATION_DELAY_MS, this::proposeConfirmations);
-        leadership.beforeUnpacedEntry = this::proposeConfirmations;
+        confirmation = new DeferredTask(leadership, 0, this::proposeConfirmations);
     }
 
     void onMailboxAdded(Mailbox mailbox) {
@@ -128,7 +127,7 @@ final class OutboxDriver {
         getProgress(mailbox).blockedSenders.add(new BlockedSender(entry, sender));
     }
 
-    /** Confirmations only free memory, so they are delayed to cover several acknowledgements each. */
+    /** Confirmations only free memory, so they wait for the next entry. */
     void requestConfirmation(RouteSender sender) {
         unconfirmedSenders.add(sender);
         confirmation.request();

@@ -16,7 +16,6 @@ import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +34,6 @@ final class OutgoingMove {
 
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
-    private static final long MIN_OVERLOAD_BACKLOG_BYTES = 2 << 20;
-    private static final long MAX_THROTTLED_COPY_BYTES = 32 << 20;
 
     final Mailbox mailbox;
     final long moveId;
@@ -54,6 +51,7 @@ final class OutgoingMove {
     private long reservationId;
     private int roundCount;
     private long roundStartMs;
+    private long roundBytes = Long.MAX_VALUE;
     private long lastHandlerWaitMs;
     private boolean areAppendsApplied;
     private @Nullable Cancellable drainTimer;
@@ -124,15 +122,17 @@ final class OutgoingMove {
             departIfDrained();
             return;
         }
+        long remainingBytes = transfer.estimateRemainingBytes();
         int chunkBytes = leadership.context.settings().chunkBytes();
         // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
-        boolean isRemainderSmall = transfer.estimateRemainingBytes()
+        boolean isRemainderSmall = remainingBytes
                 <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
         boolean isLinkSlow = roundCount > 0 && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
         if ((!isRemainderSmall || (isLinkSlow && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
-            if (++roundCount > ROUNDS_BEFORE_THROTTLING || isSourceOverloaded()) {
+            if (++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
+            roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
         } else if (!handlerWait.tryStopGroups(leadership.getMonotonicMs() - startMs)) {
@@ -149,15 +149,10 @@ final class OutgoingMove {
         return drainTimer != null;
     }
 
-    /**
-     * Returns whether a busy core has a backlog that it can copy within seconds. It copies no faster than it accepts, so the
-     * rounds would not converge without throttling. See journal/hot-mailbox.md.
-     */
-    private boolean isSourceOverloaded() {
-        long backlogBytes = mailbox.inbox.getByteCount();
-        return leadership.isCoreBusy()
-                && backlogBytes >= MIN_OVERLOAD_BACKLOG_BYTES
-                && Objects.requireNonNull(transfer).estimateRemainingBytes() <= MAX_THROTTLED_COPY_BYTES;
+    /** A saturated source copies little faster than it accepts, so only throttling can end its rounds. */
+    private boolean isConverging(long remainingBytes) {
+        return remainingBytes
+                <= Math.max(roundBytes / 2, 4L * leadership.context.settings().chunkBytes());
     }
 
     private void startDraining() {

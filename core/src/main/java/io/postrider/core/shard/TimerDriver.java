@@ -225,13 +225,7 @@ final class TimerDriver {
         } else {
             timers.proposedTickMs = tickMs;
             scheduleGroup(group, findDueMs(group));
-            // If more timers are about to be due, one entry carries this tick and advances the watermark for them.
-            if (sleepingGroups.getFirstWakeMs() - nowMs
-                    < 2L * leadership.context.loop().getBatchIntervalMs()) {
-                leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs));
-            } else {
-                leadership.propose(new Command.Tick(mailbox.id, tickMs));
-            }
+            leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs));
         }
     }
 }

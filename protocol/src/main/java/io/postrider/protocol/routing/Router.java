@@ -57,7 +57,7 @@ public final class Router implements ClusterAccess {
         operations = new OperationDispatcher(loop, shards, locator);
         creations = new CreationDispatcher(loop, shards, operations);
         targets = new TargetResolver(loop, caller, shards, topology);
-        sendContext = new SendContext(loop, shards, locator, operations, topology);
+        sendContext = new SendContext(loop, shards, locator, operations, topology, self == null);
     }
 
     /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */

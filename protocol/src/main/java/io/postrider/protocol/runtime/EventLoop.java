@@ -13,14 +13,6 @@ public interface EventLoop {
 
     RandomGenerator getRandom();
 
-    /**
-     * Returns how long a steady stream of small messages accumulates before it leaves, or 0 for no added delay. It is
-     * positive where CPU time is so scarce that a packet and a thread switch per message would saturate the machine.
-     */
-    default int getBatchIntervalMs() {
-        return 0;
-    }
-
     /** Runs {@code task} after the tasks already queued and the frames already read, which makes it a batching point. */
     void execute(Runnable task);
 

@@ -119,6 +119,13 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         }
     }
 
+    /** Sends the buffered messages without waiting for more. */
+    public void skipPacing() {
+        if (queuedShardId != NOT_QUEUED) {
+            context.getShardSender(queuedShardId).skipPacing();
+        }
+    }
+
     /** Returns the size of the unacknowledged messages. */
     public int getBufferedBytes() {
         return buffer.getByteCount();
@@ -233,8 +240,13 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     private void acknowledgeMessages(int messageCount, int byteCount) {
         acknowledgedSequence += messageCount;
+        int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
-        enqueueIfReady();
+        if (queuedShardId == NOT_QUEUED) {
+            enqueueIfReady();
+        } else if (getReadyBytes() > previousReadyBytes) {
+            context.getShardSender(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
+        }
         listener.onAcknowledged(acknowledgedSequence);
     }
 
@@ -298,8 +310,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         paused = false;
         attemptStartSequence = acknowledgedSequence;
         enqueueIfReady();
-        if (queuedShardId != NOT_QUEUED && retryCount == 0) {
-            context.getShardSender(queuedShardId).skipPacing();
+        if (retryCount == 0) {
+            skipPacing();
         }
     }
 

@@ -28,6 +28,7 @@ public final class SendContext {
     /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
     long prefetchResult;
 
+    public final BatchClock batchClock;
     final EventLoop loop;
     final ShardCaller shards;
     final Locator locator;
@@ -45,8 +46,10 @@ public final class SendContext {
             ShardCaller shards,
             Locator locator,
             OperationDispatcher operations,
-            TopologySource topology) {
+            TopologySource topology,
+            boolean isClient) {
         this.loop = loop;
+        batchClock = new BatchClock(loop, isClient);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

@@ -30,15 +30,8 @@ final class ShardSender {
 
     private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
     private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 8;
-    private static final int BATCHES_PER_ROUND_TRIP = 4;
-    /** A batch with this many messages shows a rate at which waiting for more pays. */
-    private static final int BUSY_MESSAGE_COUNT = 8;
-
-    /** A batch of this many channels doubles the interval, which saves a busy client's loop a seventh of its time. */
-    private static final int WIDE_RUN_COUNT = 32;
-
-    private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Lets a client collect the messages of its producer threads before a batch that is due at the same time. */
+    private static final long TIMER_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private final SendContext context;
     private final int shardId;
@@ -50,7 +43,6 @@ final class ShardSender {
     private int fullBatchBytes = FULL_BATCH_BYTES;
     private int bytesInFlight;
     private int lastMessageCount;
-    private int lastRunCount;
     private long lastBatchAtNs;
     private long firstReadyAtNs;
     private long smoothedRoundTripNs;
@@ -126,9 +118,9 @@ final class ShardSender {
                 if (bytesByBatch.size() >= MAX_PARTIAL_BATCHES_IN_FLIGHT) {
                     return;
                 }
-                long intervalNs = getIntervalNs();
-                if (intervalNs > 0 && context.loop.getNanoTime() - lastBatchAtNs < intervalNs) {
-                    startTimer(lastBatchAtNs + intervalNs);
+                long dueNs = context.batchClock.getNextBatchNs(lastBatchAtNs, smoothedRoundTripNs);
+                if (isStream() && context.loop.getNanoTime() - dueNs < 0) {
+                    startTimer(dueNs + TIMER_DELAY_NS);
                     return;
                 }
             }
@@ -136,18 +128,9 @@ final class ShardSender {
         }
     }
 
-    private long getIntervalNs() {
-        // A caller that awaits each acknowledgement before its next message is not a stream.
-        if (context.loop.getBatchIntervalMs() > 0 && (lastMessageCount > 1 || !bytesByBatch.isEmpty())) {
-            int intervalMs = context.loop.getBatchIntervalMs();
-            return TimeUnit.MILLISECONDS.toNanos(intervalMs);
-        }
-        long minIntervalNs = lastRunCount < WIDE_RUN_COUNT ? MIN_INTERVAL_NS : 2 * MIN_INTERVAL_NS;
-        // Two lone messages that overlap by chance are not a stream either.
-        if (bytesByBatch.isEmpty() || (bytesByBatch.size() == 1 && lastMessageCount == 1)) {
-            return lastMessageCount < BUSY_MESSAGE_COUNT ? 0 : minIntervalNs;
-        }
-        return Math.clamp(smoothedRoundTripNs / BATCHES_PER_ROUND_TRIP, minIntervalNs, MAX_INTERVAL_NS);
+    /** A caller that awaits each acknowledgement before its next message is not a stream. */
+    private boolean isStream() {
+        return lastMessageCount > 1 || bytesByBatch.size() > 1;
     }
 
     private void startTimer(long deadlineNs) {
@@ -195,15 +178,15 @@ final class ShardSender {
         long sentAtNs = context.loop.getNanoTime();
         lastBatchAtNs = sentAtNs;
         lastMessageCount = messageCount;
-        lastRunCount = batch.getRunCount();
         bytesByBatch.put(batch, writer.getSize());
         bytesInFlight += writer.getSize();
+        if (isStream() && smoothedRoundTripNs > 0) {
+            context.batchClock.recordStreamBatch(smoothedRoundTripNs);
+        }
         batch.setCall(context.shards.callShard(
                 shardId, new DataRequest.Append(writer.toSlice(), waitMicros), response -> {
-                    // The cap keeps one failover from slowing the batches after it for long.
-                    long roundTripNs =
-                            Math.min(context.loop.getNanoTime() - sentAtNs, BATCHES_PER_ROUND_TRIP * MAX_INTERVAL_NS);
-                    smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / 8;
+                    long roundTripNs = BatchClock.limitRoundTripNs(context.loop.getNanoTime() - sentAtNs);
+                    smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / (smoothedRoundTripNs == 0 ? 1 : 8);
                     fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);
                     releaseBatch(batch);
                     batch.deliverResponse(context, response);

@@ -21,7 +21,6 @@ final class LeaderRole {
     private static final int QUORUM_TIMEOUT_COUNT = 2;
     private static final int DISK_TIMEOUT_COUNT = 4;
     private static final int IDLE_TICKS = 10;
-    private static final int MAX_DEFERRED_INTERVALS = 5;
 
     // A deferred response gives no round-trip time, which the timeouts of slow links and machines depend on.
     private static final int MAX_DEFERRING_ROUND_TRIP_MS = 50;
@@ -33,6 +32,7 @@ final class LeaderRole {
     private final BaseRoundTrips baseRoundTrips;
     private final long startNanos;
     private final long firstIndex;
+    private final EntryDeferral deferral;
     private final List<Replicator> replicators = new ArrayList<>();
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
     private final long[] voterValues = new long[Memberships.MAX_VOTER_COUNT];
@@ -48,7 +48,7 @@ final class LeaderRole {
 
     private boolean isFlushScheduled;
     private boolean isHeartbeatDue;
-    private boolean hasDeferredEntries;
+
     private long durableIndexAtTick;
     private int stalledTickCount;
     private int idleTickCount;
@@ -61,6 +61,7 @@ final class LeaderRole {
         this.listener = listener;
         log = context.log();
         startNanos = context.getLoop().getNanoTime();
+        deferral = new EntryDeferral(context.getLoop(), () -> replicators.forEach(Replicator::sendNewEntries));
         firstIndex = log.getIndex().getLastIndex() + 1;
         updateReplicators();
         byte[] nonce = new byte[Long.BYTES];
@@ -124,6 +125,7 @@ final class LeaderRole {
             if (health.isVoter() && health.getMatchIndex() > highestMatchIndex) {
                 highestMatchIndex = health.getMatchIndex();
                 fastestNodeId = nodeId;
+                deferral.onEntriesSaved(highestMatchIndex);
             }
             advanceCommitIndex();
             sendOrDeferEntries(replicator);
@@ -227,34 +229,16 @@ final class LeaderRole {
         completeConfirmations();
     }
 
-    /**
-     * With a batch interval, only the faster of two followers gets each entry at once. The other gets several in one
-     * frame, which saves its packets and fsyncs.
-     */
+    /** Only the faster of two followers gets each entry at once. */
     private void sendOrDeferEntries(Replicator replicator) {
         boolean isNeededForQuorum = replicators.size() != 2
                 || fastestNodeId == 0
                 || fastestNodeId == replicator.getHealth().getNode().id();
-        if (context.getLoop().getBatchIntervalMs() == 0 || isNeededForQuorum || !replicator.canDeferEntries()) {
+        if (isNeededForQuorum || !replicator.canDeferEntries()) {
             replicator.sendNewEntries();
-        } else if (!hasDeferredEntries
-                && replicator.getHealth().getMatchIndex() < log.getIndex().getLastIndex()) {
-            hasDeferredEntries = true;
-            scheduleDeferredEntries(MAX_DEFERRED_INTERVALS);
+        } else if (replicator.hasUnsentEntries()) {
+            deferral.deferEntries(highestMatchIndex, log.getIndex().getLastIndex());
         }
-    }
-
-    /** Sends early if an entry stays uncommitted for an interval, so that another follower overtakes a stalled one. */
-    private void scheduleDeferredEntries(int remainingIntervalCount) {
-        long lastIndex = log.getIndex().getLastIndex();
-        context.getLoop().schedule(context.getLoop().getBatchIntervalMs(), TimeUnit.MILLISECONDS, () -> {
-            if (remainingIntervalCount > 1 && !replicators.isEmpty() && log.getCommitIndex() >= lastIndex) {
-                scheduleDeferredEntries(remainingIntervalCount - 1);
-            } else {
-                hasDeferredEntries = false;
-                replicators.forEach(Replicator::sendNewEntries);
-            }
-        });
     }
 
     private void completeConfirmations() {

@@ -56,6 +56,10 @@ final class Replicator {
                         < context.getSettings().frameBytes() / 2;
     }
 
+    boolean hasUnsentEntries() {
+        return sentIndex < index.getLastIndex();
+    }
+
     void sendHeartbeat(boolean isDeferrable) {
         // A heartbeat can overtake a very large entry that is still queued, and must not report that entry as lost.
         long previousIndex = isProbing || peer.isWritable() ? sentIndex : windowStartIndex;

@@ -58,11 +58,8 @@ final class LogWriter {
 
     /** Records collect while the previous batch is written, so large batches show that the disk limits the rate. */
     boolean isDiskSaturated() {
-        // A loop with a batch interval makes large batches on purpose.
-        return environment.loop().getBatchIntervalMs() == 0
-                && smoothedBatchBytes
-                        >= (long) SATURATED_BATCH_FRAMES
-                                * environment.settings().frameBytes();
+        return smoothedBatchBytes
+                >= (long) SATURATED_BATCH_FRAMES * environment.settings().frameBytes();
     }
 
     void switchSegment(Segment nextSegment) {

@@ -8,7 +8,7 @@ public final class Host {
     final BitSet blockedDestinations = new BitSet();
     long wallClockOffsetMs;
     boolean powered = true;
-    int minBatchIntervalMs;
+
     long addedDiskLatencyMs;
 
     private final String name;
@@ -28,11 +28,6 @@ public final class Host {
 
     public void setWallClockOffsetMs(long offsetMs) {
         wallClockOffsetMs = offsetMs;
-    }
-
-    /** Lengthens the batch interval of this host's loops, as a saturated core does. */
-    public void setMinBatchIntervalMs(int intervalMs) {
-        minBatchIntervalMs = intervalMs;
     }
 
     /** Slows every later disk task by the same time. */

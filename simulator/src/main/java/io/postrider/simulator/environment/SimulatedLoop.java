@@ -15,7 +15,7 @@ public final class SimulatedLoop implements EventLoop {
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private int batchIntervalMs;
+
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
 
@@ -23,7 +23,6 @@ public final class SimulatedLoop implements EventLoop {
         this.process = process;
         scheduler = process.scheduler;
         random = scheduler.getRandom().split();
-        batchIntervalMs = random.nextInt(3) == 0 ? 20 : 0;
     }
 
     @Override
@@ -39,16 +38,6 @@ public final class SimulatedLoop implements EventLoop {
     @Override
     public RandomGenerator getRandom() {
         return random;
-    }
-
-    public void setBatchIntervalMs(int intervalMs) {
-        batchIntervalMs = intervalMs;
-    }
-
-    /** A third of the loops batch like those of a one-core machine. */
-    @Override
-    public int getBatchIntervalMs() {
-        return Math.max(batchIntervalMs, process.host.minBatchIntervalMs);
     }
 
     /** Tasks keep their order. The random delay lets frames and timers run between them. */

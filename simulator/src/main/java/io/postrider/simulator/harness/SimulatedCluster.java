@@ -50,7 +50,6 @@ public final class SimulatedCluster {
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private final List<NodeInfo> seeds = new ArrayList<>();
     private int clientCount;
-    private @Nullable Integer clientBatchIntervalMs;
 
     /** Creates the machines without starting them. */
     public SimulatedCluster(Scheduler scheduler, ClusterSpec spec) {
@@ -130,19 +129,12 @@ public final class SimulatedCluster {
         machines.forEach(SimulatedMachine::start);
     }
 
-    /** Fixes the batch interval of later clients, which is otherwise random. */
-    public void setClientBatchIntervalMs(int intervalMs) {
-        clientBatchIntervalMs = intervalMs;
-    }
-
     public SimulatedClient addClient(Role role) {
         Host host = network.addHost("client-" + clientCount++);
         SimulatedProcess process = new SimulatedProcess(scheduler, host, host.getName());
         Endpoint endpoint = new Endpoint(network, process, role, 0);
         SimulatedLoop loop = new SimulatedLoop(process);
-        if (clientBatchIntervalMs != null) {
-            loop.setBatchIntervalMs(clientBatchIntervalMs);
-        }
+
         Router router = Router.createForClient(loop, endpoint, seeds);
         return new SimulatedClient(host, process, endpoint, router, new ClusterClient(router));
     }

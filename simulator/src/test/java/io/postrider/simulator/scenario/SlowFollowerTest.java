@@ -33,7 +33,7 @@ class SlowFollowerTest {
 
     private void sendPastSlowFollower(int bytesPerMicrosecond) {
         scenario.createMailbox("rig", scenario.getMachine(0));
-        scenario.cluster.setClientBatchIntervalMs(0);
+
         SendStream stream = scenario.openStream("rig");
         long followerId = scenario.getMachine(2).getNodes().getFirst().getInfo().id();
         scenario.cluster.getNetwork().setLatencyNanos(5 * Scheduler.NANOS_PER_MS);

@@ -10,12 +10,12 @@ import io.postrider.simulator.history.SendStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class BusyCoreTest {
+class MoveThrottlingTest {
     private static final String MAILBOX = "rig";
 
     @ParameterizedTest
-    @CsvSource({"80, 2200, true", "80, 100, false", "0, 2200, false"})
-    void moveThrottlesSendersOnlyIfABusyCoreHasABacklog(int batchIntervalMs, int backlogKib, boolean isThrottled) {
+    @CsvSource({"20000, 2200, true", "20, 100, false", "20, 2200, false"})
+    void moveThrottlesSendersOnlyIfTheCopyDoesNotConverge(int messageBytes, int backlogKib, boolean isThrottled) {
         Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
         SimulatedMachine source = scenario.getMachine(0);
         scenario.createMailbox(MAILBOX, source, "check");
@@ -25,7 +25,9 @@ class BusyCoreTest {
             stream.sendMessage(20 << 10);
         }
         scenario.waitUntilAnswered(stream);
-        source.getHost().setMinBatchIntervalMs(batchIntervalMs);
+        for (int index = 0; index < 400; index++) {
+            scenario.scheduler.scheduleMicros(250L * index, () -> stream.sendMessage(messageBytes));
+        }
         scenario.startTraffic(stream, 5000);
 
         scenario.moveMailbox(MAILBOX, scenario.getMachine(1));

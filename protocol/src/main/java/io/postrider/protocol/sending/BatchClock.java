@@ -1,0 +1,58 @@
+package io.postrider.protocol.sending;
+
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The times at which the streams of one event loop send their batches.
+ *
+ * <p>An interval is a power of two, and batches leave at its multiples on the wall clock. One wake-up thus serves all shards,
+ * and the batches of many senders reach a shard together and share an entry. Only speed depends on the wall clock. See
+ * journal/sender-batching.md.
+ */
+public final class BatchClock {
+    private static final long MIN_INTERVAL_NS = 1L << 19;
+    private static final long MAX_INTERVAL_NS = 1L << 24;
+    private static final int CLIENT_ROUND_TRIP_COUNT = 4;
+
+    private final EventLoop loop;
+    private final int roundTripCount;
+    private final long wallClockOffsetNs;
+    private long shortestIntervalNs = Long.MAX_VALUE;
+
+    /** A node's outputs have been batched as messages already, so its intervals are shorter. */
+    BatchClock(EventLoop loop, boolean isClient) {
+        this.loop = loop;
+        roundTripCount = isClient ? CLIENT_ROUND_TRIP_COUNT : 1;
+        wallClockOffsetNs = TimeUnit.MILLISECONDS.toNanos(loop.getWallClockMs()) - loop.getNanoTime();
+    }
+
+    /** Returns the time until the next batch of the streams that have sent one since the previous call. */
+    public long takeStreamDelayNs() {
+        long intervalNs = shortestIntervalNs == Long.MAX_VALUE ? MIN_INTERVAL_NS : shortestIntervalNs;
+        shortestIntervalNs = Long.MAX_VALUE;
+        return getDelayNs(loop.getNanoTime(), intervalNs);
+    }
+
+    /** Returns when the batch follows that a stream with a response time of {@code roundTripNs} sent at {@code sentAtNs}. */
+    long getNextBatchNs(long sentAtNs, long roundTripNs) {
+        return sentAtNs + getDelayNs(sentAtNs, getIntervalNs(roundTripNs));
+    }
+
+    void recordStreamBatch(long roundTripNs) {
+        shortestIntervalNs = Math.min(shortestIntervalNs, getIntervalNs(roundTripNs));
+    }
+
+    /** Limits a response time, so that one failover does not slow the batches after it for long. */
+    static long limitRoundTripNs(long roundTripNs) {
+        return Math.min(roundTripNs, 2 * MAX_INTERVAL_NS);
+    }
+
+    private long getIntervalNs(long roundTripNs) {
+        return Long.highestOneBit(Math.clamp(roundTripCount * roundTripNs, MIN_INTERVAL_NS, MAX_INTERVAL_NS));
+    }
+
+    private long getDelayNs(long fromNs, long intervalNs) {
+        return intervalNs - Math.floorMod(fromNs + wallClockOffsetNs, intervalNs);
+    }
+}
