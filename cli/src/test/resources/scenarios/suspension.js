@@ -55,5 +55,6 @@ assertEqual(assertThrows(() => deleteMailbox('suspension/refused'), 'GROUP_SUSPE
 createMailbox('suspension/pending', { groups: [defineGroup('check', { onDetach: () => null.member })] });
 assertEqual(assertThrows(() => deleteMailbox('suspension/pending'), 'GROUP_SUSPENDED', /has begun/).outcome, 'unknown');
 resumeGroup('suspension/pending', 'check', { skip: true });
+assertEqual(deleteDeadLetters(listDeadLetters('suspension/pending')), 1);
 waitUntil(() => describeMailbox('suspension/pending') === null);
 deleteMailbox('suspension/*', { force: true });

@@ -48,7 +48,7 @@ final class RepairFunctions {
     private static Letter readLetter(Value letter) {
         Matcher id = LETTER_ID.matcher(
                 letter.hasMember("id") && letter.hasMember("mailbox")
-                        ? letter.getMember("id").toString()
+                        ? Arguments.readString(letter.getMember("id"), "id")
                         : "");
         if (!id.matches()) {
             throw Arguments.createTypeError(letter, "an item of letters", "an item of listDeadLetters");
