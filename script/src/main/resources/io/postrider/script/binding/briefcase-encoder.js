@@ -1,3 +1,4 @@
+import { isPooled } from './byte-pool.js';
 import { Encoder, InvalidValue } from './encoder.js';
 import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, Integrity, Tag } from './format.js';
 import { opaqueObjects } from './intrinsics.js';
@@ -31,6 +32,7 @@ function createPropertyError(key) {
 /** Encodes a briefcase as one value. Decoding restores the same object graph; what it could not restore is refused. */
 export class BriefcaseEncoder extends Encoder {
   limitName = 'maxBriefcaseBytes';
+  hasPooledBytes = false;
   /** @type {Definition} Set before each use. */
   definition = /** @type {any} */ (null);
 
@@ -94,7 +96,8 @@ export class BriefcaseEncoder extends Encoder {
     }
     let base = Object.getPrototypeOf(object);
     for (; base !== Object.prototype && !BUILT_IN_PROTOTYPES.has(base); base = Object.getPrototypeOf(base)) {
-      if (this.definition.findTableOfObject(base) === undefined) throw new InvalidValue(`it is ${describeValue(object)}`);
+      if (this.definition.findTableOfObject(base) === undefined)
+        throw new InvalidValue(`it is ${describeValue(object)}`);
       if (PRIVATE_FIELDS in object) throw new InvalidValue(`it is ${describeValue(object)}, which has private fields`);
     }
     const symbols = Object.getOwnPropertySymbols(object);
@@ -108,7 +111,9 @@ export class BriefcaseEncoder extends Encoder {
   checkDescriptors(object) {
     const integrity = getIntegrity(object);
     for (const key of Object.getOwnPropertyNames(object)) {
-      const { enumerable, writable, configurable } = /** @type {PropertyDescriptor} */ (Object.getOwnPropertyDescriptor(object, key));
+      const { enumerable, writable, configurable } = /** @type {PropertyDescriptor} */ (
+        Object.getOwnPropertyDescriptor(object, key)
+      );
       if (!enumerable || writable !== integrity < Integrity.FROZEN || configurable !== integrity < Integrity.SEALED) {
         throw createPropertyError(key);
       }
@@ -127,6 +132,12 @@ export class BriefcaseEncoder extends Encoder {
 
   /** @param {any} object @param {any} type @param {number} depth */
   writeBinary(object, type, depth) {
+    if (type === Uint8Array && isPooled(object)) {
+      // Each such array retains its whole pool.
+      this.hasPooledBytes = true;
+      this.definition.code.allowsPooledBytes = false;
+      return super.writeBinary(object, type, depth);
+    }
     const buffer = type === ArrayBuffer ? object : object.buffer;
     this.checkBuffer(buffer);
     if (buffer === object) super.writeBinary(object, type, depth);

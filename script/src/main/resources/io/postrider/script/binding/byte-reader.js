@@ -72,7 +72,9 @@ export class RangeCache {
   }
 }
 
-const strings = new RangeCache(12, MAX_CACHED_BYTES, (reader, start, length) => createString(reader.bytes, start, length));
+const strings = new RangeCache(12, MAX_CACHED_BYTES, (reader, start, length) =>
+  createString(reader.bytes, start, length),
+);
 
 /** A cursor over bytes. Only lengths are checked against `limit`, so the caller must check the final position. */
 export class ByteReader {
@@ -142,7 +144,8 @@ export class ByteReader {
     const byteCount = this.readCount();
     if (byteCount % 2 !== 0) throw new TypeError(`UTF-16 string has the odd length ${byteCount}`);
     const codes = new Uint16Array(byteCount / 2);
-    for (let index = 0; index < codes.length; index++) codes[index] = this.view.getUint16(this.position + 2 * index, true);
+    for (let index = 0; index < codes.length; index++)
+      codes[index] = this.view.getUint16(this.position + 2 * index, true);
     this.position += byteCount;
     return createString(codes, 0, codes.length);
   }

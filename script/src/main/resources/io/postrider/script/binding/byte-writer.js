@@ -98,7 +98,8 @@ export class ByteWriter {
   writeUtf16(text) {
     this.writeHeader(UTF16, 2 * text.length);
     const start = this.reserve(2 * text.length);
-    for (let index = 0; index < text.length; index++) this.view.setUint16(start + 2 * index, text.charCodeAt(index), true);
+    for (let index = 0; index < text.length; index++)
+      this.view.setUint16(start + 2 * index, text.charCodeAt(index), true);
   }
 }
 

@@ -11,9 +11,13 @@ const { constructor: _, ...nativeMembers } = Object.getOwnPropertyDescriptors(Ma
 Object.defineProperties(NativeMap.prototype, /** @type {any} */ (nativeMembers));
 
 /** Its constructor returns the argument, so a subclass adds its private fields to that object. */
-const ExistingObject = /** @type {new (object: object) => object} */ (/** @type {unknown} */ (function (/** @type {object} */ object) {
-  return object;
-}));
+const ExistingObject = /** @type {new (object: object) => object} */ (
+  /** @type {unknown} */ (
+    function (/** @type {object} */ object) {
+      return object;
+    }
+  )
+);
 
 class TableField extends ExistingObject {
   #table;
@@ -69,7 +73,8 @@ function replaceCommonMembers(type, defaultIterator) {
     },
     forEach(/** @type {Function} */ callback, /** @type {unknown} */ receiver = undefined) {
       forEach.call(this, callback, receiver);
-      for (const [key, value] of findTable(this)?.createIterator('entries') ?? []) callback.call(receiver, value, key, this);
+      for (const [key, value] of findTable(this)?.createIterator('entries') ?? [])
+        callback.call(receiver, value, key, this);
     },
   });
   for (const kind of /** @type {const} */ (['keys', 'values', 'entries'])) {
@@ -115,7 +120,15 @@ export function replaceCollectionMethods() {
       return this;
     },
   });
-  for (const name of ['union', 'intersection', 'difference', 'symmetricDifference', 'isSubsetOf', 'isSupersetOf', 'isDisjointFrom']) {
+  for (const name of [
+    'union',
+    'intersection',
+    'difference',
+    'symmetricDifference',
+    'isSubsetOf',
+    'isSupersetOf',
+    'isDisjointFrom',
+  ]) {
     const method = Reflect.get(Set.prototype, name);
     replaceMembers(Set.prototype, {
       [name](/** @type {unknown} */ other) {

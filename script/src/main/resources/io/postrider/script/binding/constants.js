@@ -7,7 +7,10 @@ import { opaqueObjects } from './intrinsics.js';
 /** The key under which a definition with modules lists its objects, each with whether it must be read-only. */
 export const MODULE_OBJECTS = Symbol.for('postrider.constants');
 
-const DATA_PROTOTYPES = new Set([null, ...[Object, Array, Map, Set, Date, ...BINARY_TYPES].map((type) => type.prototype)]);
+const DATA_PROTOTYPES = new Set([
+  null,
+  ...[Object, Array, Map, Set, Date, ...BINARY_TYPES].map((type) => type.prototype),
+]);
 const GENERATOR_PROTOTYPE = Object.getPrototypeOf(function* () {}).prototype;
 const { sliceToImmutable } = /** @type {any} */ (ArrayBuffer.prototype);
 
@@ -16,7 +19,10 @@ function describeStatefulObject(object) {
   if (opaqueObjects.has(object)) return opaqueObjects.get(object);
   if (typeof object === 'function') return object.name.startsWith('bound ') ? 'a bound function' : undefined;
   const prototype = Object.getPrototypeOf(object);
-  return DATA_PROTOTYPES.has(prototype) || prototype === RegExp.prototype || prototype === GENERATOR_PROTOTYPE || object instanceof Error
+  return DATA_PROTOTYPES.has(prototype) ||
+    prototype === RegExp.prototype ||
+    prototype === GENERATOR_PROTOTYPE ||
+    object instanceof Error
     ? undefined
     : describeValue(object);
 }
@@ -26,10 +32,13 @@ export function freezeDeeply(path, value, visited = new Map()) {
   if (!isObject(value)) return value;
   if (visited.has(value)) return visited.get(value);
   const description = describeStatefulObject(value);
-  if (description !== undefined) throw new TypeError(`${path} is ${description}, which can hold state outside the briefcase`);
+  if (description !== undefined)
+    throw new TypeError(`${path} is ${description}, which can hold state outside the briefcase`);
   if (value instanceof ArrayBuffer || ArrayBuffer.isView(value)) {
     const { constructor: type, buffer, byteOffset, length, byteLength } = /** @type {any} */ (value);
-    const copy = buffer ? new type(freezeDeeply(path, buffer, visited), byteOffset, length ?? byteLength) : sliceToImmutable.call(value);
+    const copy = buffer
+      ? new type(freezeDeeply(path, buffer, visited), byteOffset, length ?? byteLength)
+      : sliceToImmutable.call(value);
     visited.set(value, Object.preventExtensions(copy));
     return copy;
   }
@@ -90,10 +99,12 @@ function nameModuleObject(object) {
   if (typeof object === 'function') return `function ${object.name}`;
   if (ArrayBuffer.isView(object)) return `view ${object.byteLength}`;
   const descriptors = Object.getOwnPropertyDescriptors(object);
-  if (Object.hasOwn(descriptors, 'constructor')) return `class ${/** @type {any} */ (descriptors.constructor).value?.name}`;
+  if (Object.hasOwn(descriptors, 'constructor'))
+    return `class ${/** @type {any} */ (descriptors.constructor).value?.name}`;
   let hash = 0;
   for (const [key, { value }] of Object.entries(descriptors).slice(0, 16)) {
-    for (const character of key + (isObject(value) ? '' : describeValue(value))) hash = Math.imul(hash, 31) + character.charCodeAt(0);
+    for (const character of key + (isObject(value) ? '' : describeValue(value)))
+      hash = Math.imul(hash, 31) + character.charCodeAt(0);
   }
   return `object ${hash >>> 0}`;
 }

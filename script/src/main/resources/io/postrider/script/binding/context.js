@@ -57,7 +57,8 @@ const task = new TaskState();
 export const taskState = task;
 
 /** @type {(name: string, value: unknown, expected: string) => TypeError} */
-const createTypeError = (name, value, expected) => new TypeError(`${name} is ${describeValue(value)}; expected ${expected}`);
+const createTypeError = (name, value, expected) =>
+  new TypeError(`${name} is ${describeValue(value)}; expected ${expected}`);
 
 /** @type {(name: string) => boolean} Returns true only for a name that needs no further check. */
 function isSimpleName(name) {
@@ -93,7 +94,8 @@ function writeSizedValue(encoder, subject, value) {
 function checkEffect() {
   controlWords[Word.OUTPUT_VERSION] = output.version;
   const problem = host.checkEffect(task.effectsEnd, output.position);
-  if (problem !== null) throw new (problem.startsWith('RangeError') ? RangeError : TypeError)(problem.slice(problem.indexOf(' ') + 1));
+  if (problem !== null)
+    throw new (problem.startsWith('RangeError') ? RangeError : TypeError)(problem.slice(problem.indexOf(' ') + 1));
 }
 
 /** @param {boolean} isKnownValid */
@@ -101,7 +103,9 @@ function endEffect(isKnownValid) {
   if (!isKnownValid) checkEffect();
   const effectBytes = task.effectBytes + EFFECT_OVERHEAD_BYTES + output.position - task.effectsEnd;
   if (effectBytes - task.runStartEffectBytes > maxOutboxBytes) {
-    throw new RangeError(`the effects of this run have ${effectBytes - task.runStartEffectBytes} bytes; maxOutboxBytes is ${maxOutboxBytes}`);
+    throw new RangeError(
+      `the effects of this run have ${effectBytes - task.runStartEffectBytes} bytes; maxOutboxBytes is ${maxOutboxBytes}`,
+    );
   }
   task.effectBytes = effectBytes;
   task.effectsEnd = output.position;
@@ -130,10 +134,16 @@ const methods = {
     task.needsCommit = true;
   },
   setTimer(name, delayMs, options) {
-    const isSimple = options === undefined || (typeof options?.repeat === 'boolean' && Object.keys(options).length === 1);
+    const isSimple =
+      options === undefined || (typeof options?.repeat === 'boolean' && Object.keys(options).length === 1);
     if (!isSimple || typeof delayMs !== 'number' || !(delayMs >= 0 && delayMs <= 0xffffffff)) {
       addControlEffect('setTimer', [name, delayMs, options]);
-    } else if (name === null || options !== undefined || name !== task.lastTimerName || delayMs !== task.lastTimerDelayMs) {
+    } else if (
+      name === null ||
+      options !== undefined ||
+      name !== task.lastTimerName ||
+      delayMs !== task.lastTimerDelayMs
+    ) {
       const isRepeating = options?.repeat === true;
       beginEffect(SET_TIMER, 'name', name);
       output.writeVarInt(Math.ceil(delayMs));
@@ -164,7 +174,10 @@ const methods = {
   },
   createMailbox(name, options) {
     const hasObject = isObject(options?.controller);
-    addControlEffect('createMailbox', [name, hasObject ? { ...options, controller: printSource('controller', options.controller) } : options]);
+    addControlEffect('createMailbox', [
+      name,
+      hasObject ? { ...options, controller: printSource('controller', options.controller) } : options,
+    ]);
   },
   attachGroup: (...values) => addControlEffect('attachGroup', values),
   detachGroup: (...values) => addControlEffect('detachGroup', values),
@@ -193,5 +206,6 @@ export const context = {
 };
 
 for (const { get, set } of Object.values(Object.getOwnPropertyDescriptors(context))) [get, set].forEach(Object.freeze);
-for (const [name, method] of Object.entries(methods)) Object.defineProperty(context, name, { value: Object.freeze(method) });
+for (const [name, method] of Object.entries(methods))
+  Object.defineProperty(context, name, { value: Object.freeze(method) });
 opaqueObjects.set(Object.freeze(context), 'ctx, which is valid only during its run');

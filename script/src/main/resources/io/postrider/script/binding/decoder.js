@@ -14,14 +14,16 @@ const REFERENCE_FOUND = Symbol('reference found');
 /** @type {RangeCache<Shape>} */
 const shapes = new RangeCache(9, MAX_CACHED_KEY_BLOCK_BYTES, (reader, start, length) => {
   const keys = [];
-  for (reader.position = start; reader.position < start + length; ) keys.push(reader.readString());
+  for (reader.position = start; reader.position < start + length;) keys.push(reader.readString());
   if (reader.position !== start + length) throw new TypeError('key block is truncated');
   return { keys, useCount: 0, read: null };
 });
 
 /** @type {(keys: string[]) => any} An object literal allocates its final layout at once. */
 function compileShape(keys) {
-  const fields = keys.map((key) => `${key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)}: decoder.readValue(depth)`);
+  const fields = keys.map(
+    (key) => `${key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)}: decoder.readValue(depth)`,
+  );
   return createFunction('decoder', 'depth', `return {${fields}}`);
 }
 
@@ -79,7 +81,7 @@ export class Decoder extends ByteReader {
     const start = this.position - 1;
     if (tag === OBJECT) return this.readObject(start, depth + 1);
     if (tag === ARRAY) return this.readElements(this.addTarget(start, []), this.readCount(), depth + 1);
-    return tag === BYTES ? this.addTarget(start, this.readBytes()) : this.readRareValue(tag, start, depth);
+    return tag === BYTES ? this.addTarget(start, this.readUint8Array()) : this.readRareValue(tag, start, depth);
   }
 
   /** @param {number} tag @param {number} start @param {number} depth @returns {any} */
@@ -104,7 +106,11 @@ export class Decoder extends ByteReader {
       case Tag.MAP:
         return this.readMap(this.addTarget(start, new Map()), depth + 1);
       case Tag.NULL_PROTOTYPE_OBJECT:
-        return this.readProperties(this.addTarget(start, Object.create(null)), this.readShape(depth + 1).keys, depth + 1);
+        return this.readProperties(
+          this.addTarget(start, Object.create(null)),
+          this.readShape(depth + 1).keys,
+          depth + 1,
+        );
       case Tag.TYPED_ARRAY:
         return this.addTarget(start, this.readTypedArray());
       case Tag.VIEW:
@@ -180,6 +186,10 @@ export class Decoder extends ByteReader {
     this.checkDepth(depth);
     for (let count = this.readCount(); count > 0; count--) map.set(this.readValue(depth), this.readValue(depth));
     return map;
+  }
+
+  readUint8Array() {
+    return this.readBytes();
   }
 
   readBigInt() {

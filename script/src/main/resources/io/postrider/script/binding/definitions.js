@@ -1,3 +1,4 @@
+import { BUFFER_ACCESS } from './byte-pool.js';
 import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
 import { callUntimed } from './control.js';
 import { Decoder } from './decoder.js';
@@ -12,7 +13,16 @@ const GROUP_MEMBERS = { noun: 'handler', prefix: /^on[A-Z_]/, names: ['createBri
 const CONTROLLER_MEMBERS = {
   noun: 'hook',
   prefix: /^allow[A-Z_]/,
-  names: ['allowCreate', 'allowAttach', 'allowMove', 'allowArrival', 'allowSender', 'allowDetach', 'allowDelete', 'allowSubscribe'],
+  names: [
+    'allowCreate',
+    'allowAttach',
+    'allowMove',
+    'allowArrival',
+    'allowSender',
+    'allowDetach',
+    'allowDelete',
+    'allowSubscribe',
+  ],
 };
 
 const evaluateScript = Reflect.get(globalThis, 'eval');
@@ -44,6 +54,7 @@ export class Code {
   /** @param {string} source @param {boolean} isController */
   constructor(source, isController) {
     this.source = source;
+    this.allowsPooledBytes = !BUFFER_ACCESS.test(source);
     this.isController = isController;
   }
 
@@ -65,9 +76,11 @@ export class Code {
     const { noun, prefix, names } = this.isController ? CONTROLLER_MEMBERS : GROUP_MEMBERS;
     let problem;
     if (typeof member !== 'function') {
-      if (names.includes(name) && member !== undefined) problem = `${noun} '${name}' is ${describeValue(member)}; expected a function`;
+      if (names.includes(name) && member !== undefined)
+        problem = `${noun} '${name}' is ${describeValue(member)}; expected a function`;
     } else if (names.includes(name)) {
-      if (Object.getPrototypeOf(member) !== Function.prototype) problem = `${noun} '${name}' is a generator or an async function`;
+      if (Object.getPrototypeOf(member) !== Function.prototype)
+        problem = `${noun} '${name}' is a generator or an async function`;
     } else if (prefix.test(name) || names.some((known) => known.toLowerCase() === name.toLowerCase())) {
       problem = `unknown ${noun} '${name}'; expected one of ${names.join(', ')}`;
     }
@@ -82,7 +95,9 @@ export class Code {
 function callHook({ sender: hook, body }, ctx) {
   const result = typeof this[hook] === 'function' ? this[hook](body) : true;
   if (result === true) return;
-  ctx.log(typeof result === 'string' && result !== '' ? result.slice(0, 4096) : `${hook} returned ${describeValue(result)}`);
+  ctx.log(
+    typeof result === 'string' && result !== '' ? result.slice(0, 4096) : `${hook} returned ${describeValue(result)}`,
+  );
 }
 
 /** Code with the params and options that some groups share. */
@@ -116,7 +131,9 @@ export class Definition {
   getTableOfId(id) {
     const isParam = id.startsWith('params');
     const owner = isParam ? this : this.code;
-    owner.constants ??= callUntimed(() => (isParam ? new ConstantTable('params', this.params) : new ConstantTable('this', this.code.object)));
+    owner.constants ??= callUntimed(() =>
+      isParam ? new ConstantTable('params', this.params) : new ConstantTable('this', this.code.object),
+    );
     return owner.constants;
   }
 }

@@ -30,7 +30,9 @@ export function prependPath(error, segment) {
 export function convertError(error, subject) {
   // The frames of a deep recursion have displaced those of the handler.
   if (error instanceof RangeError) return new RangeError(error.message);
-  return error instanceof InvalidValue ? new TypeError(`cannot encode ${subject}${error.path}: ${error.problem}`) : error;
+  return error instanceof InvalidValue
+    ? new TypeError(`cannot encode ${subject}${error.path}: ${error.problem}`)
+    : error;
 }
 
 /** Encodes bodies and params: their enumerable properties, with aliases only where a tree cannot hold the value. */
@@ -122,7 +124,9 @@ export class Encoder {
     const magnitude = (value < 0n ? ~value : value).toString(16);
     const byteCount = (magnitude.length + (magnitude[0] < '8' ? 1 : 2)) >> 1;
     this.checkSize(byteCount);
-    const digits = BigInt.asUintN(8 * byteCount, value).toString(16).padStart(2 * byteCount, '0');
+    const digits = BigInt.asUintN(8 * byteCount, value)
+      .toString(16)
+      .padStart(2 * byteCount, '0');
     this.output.writeHeader(Tag.BIGINT, byteCount);
     for (let index = 0; index < digits.length; index += 2) {
       this.output.writeByte(Number.parseInt(digits.slice(index, index + 2), 16));
@@ -249,7 +253,9 @@ export class Encoder {
     else output.writeHeader(Tag.TYPED_ARRAY, BINARY_TYPES.indexOf(type));
     output.writeVarInt(byteLength);
     if (byteLength === 0) return;
-    output.writeRaw(type === Uint8Array ? object : new Uint8Array(object.buffer ?? object, object.byteOffset, byteLength));
+    output.writeRaw(
+      type === Uint8Array ? object : new Uint8Array(object.buffer ?? object, object.byteOffset, byteLength),
+    );
   }
 
   /** @param {Error} error @param {number} depth */

@@ -1,4 +1,5 @@
 // Removes the globals that handlers must not use, and makes all other built-in objects immutable.
+import { hidePools } from './byte-pool.js';
 import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
 import { Decoder } from './decoder.js';
 import { Encoder } from './encoder.js';
@@ -10,7 +11,8 @@ export const DEFINITION_FILE = 'definition';
 const MAX_FRAME_COUNT = 10;
 
 /** None of these holds state, schedules jobs or reaches the host. */
-const GLOBAL_NAMES = `globalThis undefined NaN Infinity Object Function Array String Number Boolean Symbol BigInt Date RegExp
+const GLOBAL_NAMES =
+  `globalThis undefined NaN Infinity Object Function Array String Number Boolean Symbol BigInt Date RegExp
 Map Set WeakMap WeakSet Iterator Math JSON Reflect Proxy Error AggregateError EvalError RangeError ReferenceError
 SyntaxError TypeError URIError ArrayBuffer DataView Int8Array Uint8Array Uint8ClampedArray Int16Array Uint16Array
 Int32Array Uint32Array Float16Array Float32Array Float64Array BigInt64Array BigUint64Array isFinite isNaN parseFloat
@@ -60,7 +62,10 @@ function disableCompilation(sample) {
   function refuseCompilation() {
     throw new EvalError('handlers cannot compile source text');
   }
-  Object.defineProperties(refuseCompilation, { name: { value: prototype.constructor.name }, prototype: { value: prototype } });
+  Object.defineProperties(refuseCompilation, {
+    name: { value: prototype.constructor.name },
+    prototype: { value: prototype },
+  });
   Object.defineProperty(prototype, 'constructor', { value: refuseCompilation });
 }
 
@@ -131,6 +136,7 @@ export function restrictGlobals() {
   });
   replaceMembers(Error, { prepareStackTrace, stackTraceLimit: 2 * MAX_FRAME_COUNT });
   replaceCollectionMethods();
+  hidePools();
   for (const name of Object.getOwnPropertyNames(Date.prototype).filter((key) => key.startsWith('set'))) {
     const mutator = Reflect.get(Date.prototype, name);
     replaceMembers(Date.prototype, {
@@ -141,7 +147,16 @@ export function restrictGlobals() {
     });
   }
   // No property of the global object leads to the prototypes of these iterators.
-  const iterators = [[].values(), ''[Symbol.iterator](), ''.matchAll(/a/g), new Map().values(), new Set().values(), [].values().drop(0), Iterator.from(/** @type {any} */ ({ next() {} }))];
+  const iterators = [
+    [].values(),
+    ''[Symbol.iterator](),
+    ''.matchAll(/a/g),
+    new Map().values(),
+    new Set().values(),
+    [].values().drop(0),
+    Iterator.from(/** @type {any} */ ({ next() {} })),
+  ];
+  /** @type {Set<unknown>} */
   const objects = new Set([
     globalThis,
     functionSamples,

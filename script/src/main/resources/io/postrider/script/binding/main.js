@@ -1,7 +1,7 @@
 // The entry points that Isolate.java calls. WorkerProtocol.java documents the request and the results.
 import { taskState } from './context.js';
 import { beginStep, controlWords, host, limits, Phase, Word } from './control.js';
-import { Decoder } from './decoder.js';
+import { BodyDecoder } from './byte-pool.js';
 import { Code, Definition, Handler, Refusal } from './definitions.js';
 import { restrictGlobals } from './intrinsics.js';
 import { displayValue } from './printer.js';
@@ -30,7 +30,7 @@ let codes = [];
 let definitions = [];
 
 const batch = {
-  input: new Decoder(new Uint8Array(0)),
+  input: new BodyDecoder(new Uint8Array(0)),
   taskCount: 0,
   firstTaskIndex: 0,
   taskTicks: 0,
@@ -41,7 +41,7 @@ const batch = {
   resultsEnd: 0,
 };
 
-/** @param {Decoder} input */
+/** @param {BodyDecoder} input */
 function applyCommand(input) {
   const command = input.readByte();
   if (command === Command.LOAD || command === Command.UNLOAD) {
@@ -81,6 +81,7 @@ function runTask(slot, taskPosition) {
   words[CODE_ID] = code.id;
   words[CODE_RUN_COUNT] = code.runCount;
   task.beginTask(slot);
+  input.usesPool = code.allowsPooledBytes;
   if (runCount === 0 || (handlerIndex !== ATTACH && code.handlers[handlerIndex] === undefined)) {
     words[COMPLETED_COUNT] = runCount;
   } else {
@@ -91,7 +92,8 @@ function runTask(slot, taskPosition) {
     const position = view.getInt32(taskPosition + 12, true);
     const offsetOrTime = view.getFloat64(taskPosition + 16, true);
     const endTick = words[TICK_COUNT] + batch.taskTicks;
-    if (handlerIndex === MESSAGE) runMessages(slot, input, batch.recordsPosition + position, runCount, offsetOrTime, endTick);
+    if (handlerIndex === MESSAGE)
+      runMessages(slot, input, batch.recordsPosition + position, runCount, offsetOrTime, endTick);
     else {
       task.nowMs = offsetOrTime;
       if (handlerIndex === TIMER) runExpirations(slot, readTimerNames(position, runCount), endTick);
@@ -147,7 +149,10 @@ function runRemainingTasks() {
     words[COMPLETED_COUNT] = 0;
     if (slot === null) {
       if (slotIndex >= 0) writeResult(Item.EVICTED);
-    } else if (taskIndex > batch.firstTaskIndex && (words[TICK_COUNT] >= batch.endTick || words[SLOW_CODE_ID] === slot.definition.code.id)) {
+    } else if (
+      taskIndex > batch.firstTaskIndex &&
+      (words[TICK_COUNT] >= batch.endTick || words[SLOW_CODE_ID] === slot.definition.code.id)
+    ) {
       writeResult(Item.DEFERRED);
     } else {
       try {
@@ -171,7 +176,7 @@ export const getOutputBuffer = () => output.bytes.buffer;
 
 /** Replaces the buffer into which the worker reads requests. @param {number} capacity */
 export function createInputBuffer(capacity) {
-  batch.input = new Decoder(new Uint8Array(capacity));
+  batch.input = new BodyDecoder(new Uint8Array(capacity));
   return batch.input.bytes.buffer;
 }
 
@@ -185,7 +190,7 @@ export function runBatch(byteCount) {
   batch.taskTicks = input.readInt();
   batch.announcesTasks = input.readInt() !== 0;
   batch.recordsPosition = input.readInt();
-  for (input.position = input.readInt(); input.position < byteCount; ) applyCommand(input);
+  for (input.position = input.readInt(); input.position < byteCount;) applyCommand(input);
   output.reset();
   batch.resultsEnd = 0;
   batch.endTick = words[TICK_COUNT] + BATCH_SLICE_COUNT * batch.taskTicks;

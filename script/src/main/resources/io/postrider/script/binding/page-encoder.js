@@ -68,14 +68,14 @@ export class PageEncoder extends BriefcaseEncoder {
     this.store = store;
     this.definition = store.definition;
     try {
-      for (let chainCount = 0; chainCount < store.openChains.length; ) {
+      for (let chainCount = 0; chainCount < store.openChains.length;) {
         chainCount = store.openChains.length;
         this.discardDrafts();
         this.positions = new NativeMap();
         for (let index = 0; index < chainCount; index++) store.openChains[index].draftPages(this);
       }
     } catch (error) {
-      throw convertError(error, this.drafts.at(-1)?.chain.depth > 1 ? 'briefcase[...]' : 'briefcase');
+      throw convertError(error, (this.drafts.at(-1)?.chain.depth ?? 0) > 1 ? 'briefcase[...]' : 'briefcase');
     }
   }
 
@@ -139,6 +139,8 @@ export class PageEncoder extends BriefcaseEncoder {
 
   /** @param {ArrayBuffer} buffer */
   canEmbedBuffer(buffer) {
-    return buffer.byteLength < MAX_INLINE_BYTES && !this.store.chainsByValue.has(buffer) && super.canEmbedBuffer(buffer);
+    return (
+      buffer.byteLength < MAX_INLINE_BYTES && !this.store.chainsByValue.has(buffer) && super.canEmbedBuffer(buffer)
+    );
   }
 }

@@ -201,7 +201,10 @@ export class PageStore {
       encoder.writeAttributes(chain.integrity, chain.prototype, PROTOTYPES_BY_TAG.get(chain.tag) ?? null);
     }
     page.entryCount = end.entryCount - start.entryCount;
-    page.references = start.referenceCount === end.referenceCount ? NO_REFERENCES : encoder.references.slice(start.referenceCount, end.referenceCount);
+    page.references =
+      start.referenceCount === end.referenceCount
+        ? NO_REFERENCES
+        : encoder.references.slice(start.referenceCount, end.referenceCount);
     record.reset();
     record.writeByte(Tag.PAGE);
     record.writeInt(page.next?.id ?? ROOT_ID);

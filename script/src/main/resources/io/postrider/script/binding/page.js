@@ -112,7 +112,8 @@ export class Chain {
 
   /** Starts a draft that replaces all pages by the materialized object. @param {PageEncoder} encoder */
   beginCompleteDraft(encoder) {
-    if (encoder.inspectObject(this.materialized) !== PROTOTYPES_BY_TAG.get(this.tag)) this.tag = encoder.chooseTag(this.materialized);
+    if (encoder.inspectObject(this.materialized) !== PROTOTYPES_BY_TAG.get(this.tag))
+      this.tag = encoder.chooseTag(this.materialized);
     this.integrity = getIntegrity(this.materialized);
     this.prototype = Object.getPrototypeOf(this.materialized);
     return encoder.beginDraft(this, this.listPages());

@@ -70,7 +70,7 @@ export class PagedArray extends LazyChain {
     let low = this.cachedPageIndex;
     if (starts[low] > position || (low + 1 < starts.length && starts[low + 1] <= position)) {
       low = 0;
-      for (let high = starts.length - 1; low < high; ) {
+      for (let high = starts.length - 1; low < high;) {
         const middle = (low + high + 1) >> 1;
         if (starts[middle] <= position) low = middle;
         else high = middle - 1;
@@ -88,7 +88,8 @@ export class PagedArray extends LazyChain {
   /** Records that the selected page has grown by `count`, by moving the starts on its shorter side. @param {number} count */
   resizeSelectedPage(count) {
     const { starts, cachedPageIndex } = this;
-    if (2 * cachedPageIndex < starts.length) for (let index = 0; index <= cachedPageIndex; index++) starts[index] -= count;
+    if (2 * cachedPageIndex < starts.length)
+      for (let index = 0; index <= cachedPageIndex; index++) starts[index] -= count;
     else for (let index = cachedPageIndex + 1; index < starts.length; index++) starts[index] += count;
     this.length += count;
   }
@@ -162,7 +163,8 @@ export class PagedArray extends LazyChain {
   /** @param {PageEncoder} encoder */
   draftPages(encoder) {
     if (this.materialized !== null) this.draftElements(encoder, this.beginCompleteDraft(encoder), this.materialized);
-    else for (const page of this.loadedPages) this.draftElements(encoder, encoder.beginDraft(this, [page]), page.content);
+    else
+      for (const page of this.loadedPages) this.draftElements(encoder, encoder.beginDraft(this, [page]), page.content);
   }
 
   /** @param {PageEncoder} encoder @param {Draft} draft @param {unknown[]} elements */
@@ -196,7 +198,9 @@ function overrideMethod(name, run) {
   const method = {
     [name](/** @type {unknown[]} */ ...values) {
       const chain = chainsByProxy.get(this);
-      return chain?.materialized === null && chain.integrity === Integrity.EXTENSIBLE ? run(chain, values) : builtIn.apply(this, values);
+      return chain?.materialized === null && chain.integrity === Integrity.EXTENSIBLE
+        ? run(chain, values)
+        : builtIn.apply(this, values);
     },
   }[name];
   return [builtIn, Object.freeze(method)];
@@ -232,7 +236,8 @@ class ArrayTraps extends LazyTraps {
   set(target, key, value, receiver) {
     if (key !== 'length') return super.set(target, key, value, receiver);
     const isOrdinary = typeof value === 'number' && value >>> 0 === value && this.chain.integrity < Integrity.SEALED;
-    if (!isOrdinary || receiver !== this.chain.value) return Reflect.set(this.materialize(target), key, value, receiver);
+    if (!isOrdinary || receiver !== this.chain.value)
+      return Reflect.set(this.materialize(target), key, value, receiver);
     this.chain.setLength(value);
     return true;
   }

@@ -136,7 +136,8 @@ export class PagedTable extends LazyChain {
     const { value } = this;
     if (this.isCollection() && this.materialized === null) {
       encoder.inspectObject(value);
-      if (getIntegrity(value) !== this.integrity || Object.getPrototypeOf(value) !== this.prototype) this.materialized = value;
+      if (getIntegrity(value) !== this.integrity || Object.getPrototypeOf(value) !== this.prototype)
+        this.materialized = value;
     }
     if (this.materialized === null) {
       for (const page of this.loadedPages) this.draftEntries(encoder, encoder.beginDraft(this, [page]), page.content);

@@ -9,16 +9,20 @@ export function displayValue(value, depth = 0) {
   if (typeof value === 'string') return depth === 0 ? value : JSON.stringify(value);
   if (typeof value === 'bigint') return `${value}n`;
   if (typeof value === 'function') return `[Function ${value.name}]`;
-  if (!isObject(value) || value instanceof Error || value instanceof RegExp) return Object.is(value, -0) ? '-0' : String(value);
+  if (!isObject(value) || value instanceof Error || value instanceof RegExp)
+    return Object.is(value, -0) ? '-0' : String(value);
   if (value instanceof Date) return value.toJSON() ?? 'Invalid Date';
   const displayMember = (/** @type {unknown} */ member) => displayValue(member, depth + 1);
   /** @type {(entries: Iterable<any>, displayEntry: (entry: any) => string) => string} */
   const joinEntries = (entries, displayEntry) => {
     const limit = depth < MAX_DISPLAY_DEPTH ? MAX_DISPLAY_ENTRIES : 0;
-    const texts = Iterator.from(entries).take(limit + 1).map((entry, index) => (index < limit ? displayEntry(entry) : '...'));
+    const texts = Iterator.from(entries)
+      .take(limit + 1)
+      .map((entry, index) => (index < limit ? displayEntry(entry) : '...'));
     return texts.toArray().join(', ');
   };
-  if (value instanceof Map) return `Map(${value.size}){${joinEntries(value, (entry) => entry.map(displayMember).join(' => '))}}`;
+  if (value instanceof Map)
+    return `Map(${value.size}){${joinEntries(value, (entry) => entry.map(displayMember).join(' => '))}}`;
   if (value instanceof Set) return `Set(${value.size}){${joinEntries(value, displayMember)}}`;
   if (Array.isArray(value) || (ArrayBuffer.isView(value) && Symbol.iterator in value)) {
     return `${Array.isArray(value) ? '' : value.constructor.name}[${joinEntries(/** @type {any} */ (value), displayMember)}]`;
@@ -40,7 +44,9 @@ export function printSource(path, value) {
   if (Object.getPrototypeOf(value) !== Object.prototype) {
     throw new TypeError(`${path} is ${describeValue(value)}, which cannot be shipped as source text`);
   }
-  return `{${Object.entries(value).map(([key, member]) => `\n${JSON.stringify(key)}:${printSource(`${path}.${key}`, member)},`).join('')}}`;
+  return `{${Object.entries(value)
+    .map(([key, member]) => `\n${JSON.stringify(key)}:${printSource(`${path}.${key}`, member)},`)
+    .join('')}}`;
 }
 
 /** @type {(path: string, source: string) => string} */

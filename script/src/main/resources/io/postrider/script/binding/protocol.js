@@ -1,7 +1,15 @@
 // The codes of requests and results. WorkerProtocol.java documents them.
 import { ByteWriter } from './byte-writer.js';
 
-export const Command = Object.freeze({ LOCATION: 0, CODE: 1, DEFINITION: 2, FORGET_CODE: 3, FORGET_DEFINITIONS: 4, UNLOAD: 5, LOAD: 6 });
+export const Command = Object.freeze({
+  LOCATION: 0,
+  CODE: 1,
+  DEFINITION: 2,
+  FORGET_CODE: 3,
+  FORGET_DEFINITIONS: 4,
+  UNLOAD: 5,
+  LOAD: 6,
+});
 
 export const Item = Object.freeze({
   SEND: 0,

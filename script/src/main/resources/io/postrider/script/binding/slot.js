@@ -52,7 +52,9 @@ export class Slot {
   openBriefcase() {
     const { encoded, store } = this;
     if (store !== null) this.briefcase = store.openRoot();
-    else this.briefcase = encoded === null ? {} : new BriefcaseDecoder(encoded, this.definition, null).decode(0, encoded.length);
+    else
+      this.briefcase =
+        encoded === null ? {} : new BriefcaseDecoder(encoded, this.definition, null).decode(0, encoded.length);
     this.encoded = null;
     this.isOpen = true;
   }
@@ -73,6 +75,7 @@ export class Slot {
     const start = output.reserve(5);
     wholeEncoder.definition = this.definition;
     wholeEncoder.start = output.position;
+    wholeEncoder.hasPooledBytes = false;
     try {
       wholeEncoder.writeRoot('briefcase', this.briefcase, new NativeMap());
     } catch (error) {
@@ -82,7 +85,7 @@ export class Slot {
     }
     output.bytes[start] = BriefcaseForm.WHOLE;
     output.view.setInt32(start + 1, output.position - wholeEncoder.start, true);
-    if (this.store !== null) {
+    if (this.store !== null || wholeEncoder.hasPooledBytes) {
       this.store = null;
       this.encoded = output.bytes.slice(wholeEncoder.start, output.position);
       this.closeBriefcase();

@@ -58,7 +58,8 @@ export class TextDecoder {
 
   constructor(label = 'utf-8', { fatal = false, ignoreBOM = false } = {}) {
     const key = `${label}`.trim().toLowerCase();
-    if (!Object.hasOwn(ENCODINGS_BY_LABEL, key)) throw new RangeError(`encoding is '${label}'; expected utf-8, utf-16le or utf-16be`);
+    if (!Object.hasOwn(ENCODINGS_BY_LABEL, key))
+      throw new RangeError(`encoding is '${label}'; expected utf-8, utf-16le or utf-16be`);
     this.#encoding = ENCODINGS_BY_LABEL[key];
     this.#fatal = Boolean(fatal);
     this.#ignoreBOM = Boolean(ignoreBOM);
@@ -78,9 +79,11 @@ export class TextDecoder {
 
   /** @param {ArrayBuffer | ArrayBufferView} input */
   decode(input = new Uint8Array(0), { stream = false } = {}) {
-    if (!ArrayBuffer.isView(input) && !(input instanceof ArrayBuffer)) throw new TypeError('input must be an ArrayBuffer or a view of one');
+    if (!ArrayBuffer.isView(input) && !(input instanceof ArrayBuffer))
+      throw new TypeError('input must be an ArrayBuffer or a view of one');
     const view = /** @type {any} */ (input);
-    const bytes = input instanceof Uint8Array ? input : new Uint8Array(view.buffer ?? view, view.byteOffset, view.byteLength);
+    const bytes =
+      input instanceof Uint8Array ? input : new Uint8Array(view.buffer ?? view, view.byteOffset, view.byteLength);
     const binary = this.#pending + createString(bytes, 0, bytes.length);
     let text = binary;
     this.#pending = '';

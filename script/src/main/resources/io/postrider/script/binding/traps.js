@@ -48,15 +48,22 @@ export class LazyTraps {
   /** @param {object} target @param {PropertyKey} key @param {any} value @param {unknown} receiver */
   set(target, key, value, receiver) {
     const { chain } = this;
-    const isOrdinary = chain.has(key) ? chain.integrity < FROZEN : chain.integrity === EXTENSIBLE && this.canAdd(key) && !(key in target);
+    const isOrdinary = chain.has(key)
+      ? chain.integrity < FROZEN
+      : chain.integrity === EXTENSIBLE && this.canAdd(key) && !(key in target);
     if (!isOrdinary || receiver !== chain.value) {
-      return Reflect.set(chain.integrity === EXTENSIBLE && !chain.has(key) ? target : this.materialize(target), key, value, receiver);
+      return Reflect.set(
+        chain.integrity === EXTENSIBLE && !chain.has(key) ? target : this.materialize(target),
+        key,
+        value,
+        receiver,
+      );
     }
     chain.set(key, value);
     return true;
   }
 
-  /** @param {PropertyKey} key */
+  /** @param {PropertyKey} key @returns {boolean} */
   canAdd(key) {
     return typeof key === 'string';
   }
