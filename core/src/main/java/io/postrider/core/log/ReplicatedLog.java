@@ -31,7 +31,12 @@ public interface ReplicatedLog {
 
     /** Returns whether a forced recovery, at any time in the shard's history, may have discarded committed entries. */
     default boolean hasAcceptedDataLoss() {
-        return false;
+        return getRecoveryCount() > 0;
+    }
+
+    /** Returns the number of forced recoveries of this shard. */
+    default int getRecoveryCount() {
+        return 0;
     }
 
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class Channel {
     public final int id;
     public final Sender sender;
-    /** A closed channel remains only until its traffic has left the statistics. */
+    /** A closed channel remains until its traffic has left the statistics, or for a named sender to keep its numbering. */
     public boolean closed;
 
     /** Set when the channel is added. */
@@ -31,8 +31,8 @@ public final class Channel {
             int idleMinutes,
             boolean closed) {}
 
-    /** An identity with its name in UTF-8, shared by the sender's channels. */
-    public record Sender(SenderIdentity identity, byte[] encodedName) {}
+    /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
+    public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
 
     public Channel(int id, Sender sender, long lastSequence) {
         this.id = id;
@@ -48,6 +48,11 @@ public final class Channel {
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
         closed = image.closed();
+    }
+
+    /** Returns whether only the numbering of this named channel remains. */
+    public boolean isExpired() {
+        return closed && sender.identity().kind() == SenderIdentity.Kind.NAMED;
     }
 
     public long getLastSequence() {

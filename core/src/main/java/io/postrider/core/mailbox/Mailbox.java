@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Mailbox extends MailboxHotFields {
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
+    private static final int RECOVERY_CHANNEL_ID_GAP = 1 << 22;
     private static final int WARM_UP_SAMPLE_BYTES = 16 << 10;
 
     public final String name;
@@ -22,11 +23,12 @@ public final class Mailbox extends MailboxHotFields {
     public long epoch = 1;
 
     public List<Subscription> subscriptions = List.of();
+    public ReaderOffsets readerOffsets = ReaderOffsets.IDENTITY;
     /** The first move is in progress and has the id {@link #moveId}. */
     public List<PendingMove> moves = List.of();
 
     public long moveId;
-    /** While the mailbox has no consumer, the events from this offset are retained for the next one. */
+    /** While the mailbox has no group, it retains the events from this offset, which no reader has acknowledged. */
     public long retainedOffset;
 
     public int lastChannelId;
@@ -134,7 +136,7 @@ public final class Mailbox extends MailboxHotFields {
         return null;
     }
 
-    /** Returns the offset at which a new group or durable subscription starts. */
+    /** Returns the offset at which a new group, or the first durable subscription, starts. */
     public long getStartOffset() {
         for (Group group : groups) {
             if (!group.isDetaching()) {
@@ -142,11 +144,17 @@ public final class Mailbox extends MailboxHotFields {
             }
         }
         for (Subscription subscription : subscriptions) {
-            if (!subscription.temporary()) {
+            if (subscription.endsRetention()) {
                 return inbox.getNextOffset();
             }
         }
         return retainedOffset;
+    }
+
+    /** Skips the offsets and channel ids that clients may hold from the entries that a forced recovery has lost. */
+    public void skipLostIdentifiers() {
+        readerOffsets = readerOffsets.addRecovery(inbox.getNextOffset());
+        lastChannelId += RECOVERY_CHANNEL_ID_GAP;
     }
 
     /** Releases the events that every cursor has passed. */
@@ -205,11 +213,11 @@ public final class Mailbox extends MailboxHotFields {
     }
 
     /** Advances the idle time of channels, requests and temporary subscriptions by one minute, and drops expired ones. */
-    public void sweep(long timeMs, int maxIdleMinutes) {
+    public void sweep(long timeMs, int maxIdleMinutes, boolean keepsNumbering) {
         List<Channel> channelList = channels.asList();
         for (int index = channelList.size() - 1; index >= 0; index--) {
             if (channelList.get(index).sweep(maxIdleMinutes)) {
-                removeChannel(channelList.get(index).id);
+                expireChannel(channelList.get(index), keepsNumbering);
             }
         }
         requests.sweep(maxIdleMinutes);
@@ -232,7 +240,6 @@ public final class Mailbox extends MailboxHotFields {
             return subscription;
         }
         long cursor = inbox.findMessage(subscription.cursor());
-        return new Subscription(
-                subscription.name(), cursor, true, cursor < inbox.getNextOffset() ? subscription.idleMinutes() + 1 : 0);
+        return subscription.withCursor(cursor, cursor < inbox.getNextOffset() ? subscription.idleMinutes() + 1 : 0);
     }
 }

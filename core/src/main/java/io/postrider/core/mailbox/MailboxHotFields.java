@@ -35,6 +35,7 @@ public abstract class MailboxHotFields extends Inbox {
     private @Nullable Channel selectedChannel;
     private int selectedChannelId;
     private long selectedSequence;
+    private String selectedOwner = "";
     private byte[] selectedSenderName = Slice.EMPTY.array();
 
     MailboxHotFields(long id, MessageStore store) {
@@ -48,8 +49,8 @@ public abstract class MailboxHotFields extends Inbox {
             return true;
         }
         Channel channel = channels.findById(channelId);
-        setSelectedChannel(channel);
-        return channel != null;
+        setSelectedChannel(channel == null || channel.isExpired() ? null : channel);
+        return selectedChannel != null;
     }
 
     /** Returns the last sequence number of the selected channel. */
@@ -61,13 +62,17 @@ public abstract class MailboxHotFields extends Inbox {
         return Objects.requireNonNull(selectedChannel).sender.identity();
     }
 
+    public final String getSelectedOwner() {
+        return selectedOwner;
+    }
+
     public final void acceptMessage(long timeMs, long sequence, byte[] body, int bodyOffset, int bodyLength) {
         addMessage(timeMs, sequence, selectedSenderName, body, bodyOffset, bodyLength);
         selectedSequence = sequence;
     }
 
     public final void putChannel(Channel channel) {
-        setSelectedChannel(channel);
+        setSelectedChannel(channel.isExpired() ? null : channel);
         channel.mailbox = this;
         channels.put(channel);
         recordChannelChange(channel.id);
@@ -77,6 +82,17 @@ public abstract class MailboxHotFields extends Inbox {
         setSelectedChannel(null);
         channels.remove(channelId);
         recordChannelChange(channelId);
+    }
+
+    /** A named sender's last sequence stays, because its next instance would otherwise send everything again. */
+    final void expireChannel(Channel channel, boolean keepsNumbering) {
+        if (!keepsNumbering || channel.sender.identity().kind() != SenderIdentity.Kind.NAMED || channel.getLastSequence() == 0) {
+            removeChannel(channel.id);
+        } else if (!channel.closed) {
+            channel.closed = true;
+            setSelectedChannel(null);
+            recordChannelChange(channel.id);
+        }
     }
 
     public final void recordChannelChange(int channelId) {
@@ -102,6 +118,7 @@ public abstract class MailboxHotFields extends Inbox {
         if (channel != null) {
             selectedChannelId = channel.id;
             selectedSequence = channel.unselectedSequence;
+            selectedOwner = channel.sender.owner();
             selectedSenderName = channel.sender.encodedName();
         }
     }

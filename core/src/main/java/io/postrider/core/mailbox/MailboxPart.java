@@ -38,7 +38,7 @@ public sealed interface MailboxPart {
             long specHash,
             boolean hasCheckedDeletion,
             long clockOffsetMs,
-            @Nullable TimerHold moveHold)
+            @Nullable TimerHold moveHold, List<Long> recoveryOffsets)
             implements MailboxPart {}
 
     @Tag(2)

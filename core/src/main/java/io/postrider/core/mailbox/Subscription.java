@@ -1,4 +1,22 @@
 package io.postrider.core.mailbox;
 
-/** The durable cursor of an outside reader. A temporary one expires when its cursor stays behind or unconfirmed. */
-public record Subscription(String name, long cursor, boolean temporary, int idleMinutes) {}
+/**
+ * The durable cursor of an outside reader. A temporary one expires when its cursor stays behind or unconfirmed.
+ *
+ * @param owner the name of the principal that created it; empty from format 1 until it is opened again
+ * @param openedAtOffset the end of the inbox at its creation
+ */
+public record Subscription(String name, long cursor, boolean temporary, int idleMinutes, String owner, long openedAtOffset) {
+    public Subscription withCursor(long newCursor, int newIdleMinutes) {
+        return new Subscription(name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset);
+    }
+
+    public Subscription withOwner(String newOwner) {
+        return new Subscription(name, cursor, temporary, idleMinutes, newOwner, openedAtOffset);
+    }
+
+    /** In format 1 a subscription kept the retained messages from the first group, and its logs must replay that way. */
+    public boolean endsRetention() {
+        return !temporary && owner.isEmpty();
+    }
+}

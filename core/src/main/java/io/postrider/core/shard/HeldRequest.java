@@ -1,5 +1,7 @@
 package io.postrider.core.shard;
 
+import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.protocol.codec.LittleEndian;
@@ -43,6 +45,9 @@ final class HeldRequest {
         OperationResult result;
 
         boolean finished;
+
+        /** The device whose patterns have not yet been compared with the mailbox's name. */
+        @Nullable Principal uncheckedPrincipal;
 
         private Item(Operation operation, DataRequest.Item request) {
             this.operation = operation;

@@ -1,5 +1,7 @@
 package io.postrider.core.shard;
 
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.core.state.Ownership;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.mailbox.Group;
@@ -111,13 +113,7 @@ final class OperationEvaluator {
                         : result;
             }
             case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
-            case Operation.GetChannel get -> {
-                Channel channel = mailbox.channels.findBySender(get.sender());
-                yield channel == null
-                        ? new OperationResult.ChannelState(0, 0, 0)
-                        : new OperationResult.ChannelState(
-                                channel.id, channel.sender.identity().generation(), channel.getLastSequence());
-            }
+            case Operation.GetChannel get -> readChannel(mailbox, get.sender());
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.Describe _ ->
@@ -196,6 +192,16 @@ final class OperationEvaluator {
         return false;
     }
 
+    private static OperationResult readChannel(Mailbox mailbox, SenderIdentity sender) {
+        Channel channel = mailbox.channels.findBySender(sender);
+        if (channel == null) {
+            return new OperationResult.ChannelState(0, 0, 0);
+        }
+        SenderIdentity current = channel.sender.identity();
+        OperationResult refusal = Ownership.checkInstance(current, sender);
+        return refusal != null ? refusal : new OperationResult.ChannelState(channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
+    }
+
     private @Nullable OperationResult pollMessages(Mailbox mailbox, Operation.Poll poll) {
         Subscription subscription = mailbox.findSubscription(poll.name());
         if (subscription == null) {
@@ -204,12 +210,12 @@ final class OperationEvaluator {
         Inbox inbox = mailbox.inbox;
         int maxBytes = Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES);
         ByteWriter records = new ByteWriter();
-        long offset = inbox.findMessage(Math.max(poll.fromOffset(), subscription.cursor()));
+        long offset = inbox.findMessage(Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
         for (; offset < inbox.getNextOffset() && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
-            records.writeLong(offset);
+            records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
             state.store.copyRecord(inbox.getReference(offset), records);
         }
-        return records.getSize() == 0 ? null : new OperationResult.Messages(offset, records.toSlice());
+        return records.getSize() == 0 ? null : new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(offset), records.toSlice());
     }
 
     private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {

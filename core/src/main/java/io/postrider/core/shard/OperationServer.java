@@ -1,5 +1,7 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.policy.DeviceAccess;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.HeldRequest.Item;
 import io.postrider.protocol.rpc.DataRequest;
@@ -31,7 +33,7 @@ final class OperationServer {
         evaluation = new DeferredTask(leadership, 0, this::evaluateWokenItems);
     }
 
-    void onExecute(DataRequest.Execute request, Role role, Consumer<Response> responder) {
+    void onExecute(DataRequest.Execute request, Principal principal, Consumer<Response> responder) {
         HeldRequest call = new HeldRequest(leadership, this::removeWaitingItems, responder);
         int[] remainingStepCount = {request.groups().size() + 1};
         Runnable onStepDone = () -> {
@@ -41,9 +43,10 @@ final class OperationServer {
             }
         };
         boolean needsBarrier = false;
-        for (DataRequest.OperationGroup group : request.groups()) {
-            List<Item> items = call.addItems(group);
-            Failure failure = OperationValidator.validate(group, role, leadership.context.validator());
+        for (DataRequest.OperationGroup requested : request.groups()) {
+DataRequest.OperationGroup group = new DataRequest.OperationGroup(DeviceAccess.bindOwner(requested.operation(), principal), requested.items());
+            List<Item> items = authorizeItems(call.addItems(group), principal);
+            Failure failure = OperationValidator.validate(group, principal.role(), leadership.context.validator());
             if (failure != null) {
                 items.forEach(item -> item.finish(failure));
                 onStepDone.run();
@@ -70,12 +73,38 @@ final class OperationServer {
         }
     }
 
+    /** Finishes the items that a device's token does not permit, and returns the others. */
+    private List<Item> authorizeItems(List<Item> items, Principal principal) {
+        if (principal.token() == null) {
+            return items;
+        }
+        for (Item item : items) {
+            item.uncheckedPrincipal = principal;
+            checkPatterns(item);
+        }
+        return items.stream().filter(item -> item.isOpen() && (item.uncheckedPrincipal == null || item.operation instanceof Operation.Read)).toList();
+    }
+
+    /** The name of an absent mailbox is unknown, so its item is checked again if the mailbox arrives. */
+    private void checkPatterns(Item item) {
+        Principal principal = item.uncheckedPrincipal;
+        Mailbox mailbox = principal == null ? null : leadership.state.findMailbox(item.request.mailboxId());
+        if (principal != null && mailbox != null && item.isOpen()) {
+            item.uncheckedPrincipal = null;
+            Failure refusal = DeviceAccess.checkOperation(principal, item.operation, mailbox.name);
+            if (refusal != null) {
+                item.finish(refusal);
+            }
+        }
+    }
+
     private void evaluateWokenItems() {
         wokenItems.forEach(this::evaluateItem);
         wokenItems.clear();
     }
 
     private void evaluateItem(Item item) {
+        checkPatterns(item);
         if (item.isOpen()) {
             evaluator.evaluate(item);
         }

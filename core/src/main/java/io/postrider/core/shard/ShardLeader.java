@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
@@ -40,6 +41,9 @@ final class ShardLeader implements ShardListener {
         this.leadership = leadership;
         leadership.propose(
                 new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted));
+        if (leadership.log.getRecoveryCount() > leadership.state.recoveryCount) {
+leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount()));
+}
         outboxes = new OutboxDriver(leadership);
         timers = new TimerDriver(leadership);
         scheduler = new HandlerScheduler(leadership, outboxes, timers);
@@ -93,7 +97,7 @@ final class ShardLeader implements ShardListener {
         }
         switch (request) {
             case DataRequest.Append append -> appends.onAppend(append.runs(), role, responder);
-            case DataRequest.Execute execute -> operations.onExecute(execute, role, responder);
+            case DataRequest.Execute execute -> operations.onExecute(execute, Principal.of(role), responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace _ ->
                 responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));

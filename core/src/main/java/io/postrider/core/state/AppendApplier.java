@@ -29,7 +29,7 @@ final class AppendApplier {
     }
 
     /** Applies runs whose layout the leader has validated. */
-    DataResponse.Appended apply(Slice runs) {
+    DataResponse.Appended apply(Slice runs, String device) {
         byte[] array = runs.array();
         int end = runs.offset() + runs.length();
         List<RunRefusal> refusals = null;
@@ -49,7 +49,7 @@ final class AppendApplier {
             prefetcher.prefetchForAppend(mailboxes, count);
             for (int index = 0; index < count; index++) {
                 RunRefusal refusal =
-                        applyRun(state.prepareUpdate(mailboxes[index]), array, runPositions[index], runIndex++);
+                        applyRun(state.prepareUpdate(mailboxes[index]), array, runPositions[index], runIndex++, device);
                 if (refusal != null) {
                     refusals = refusals == null ? new ArrayList<>() : refusals;
                     refusals.add(refusal);
@@ -59,7 +59,7 @@ final class AppendApplier {
         return refusals == null ? ALL_ACCEPTED : new DataResponse.Appended(refusals);
     }
 
-    private @Nullable RunRefusal applyRun(@Nullable Mailbox mailbox, byte[] array, int position, int runIndex) {
+    private @Nullable RunRefusal applyRun(@Nullable Mailbox mailbox, byte[] array, int position, int runIndex, String device) {
         if (mailbox == null) {
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             return state.reservations.containsKey(mailboxId)
@@ -67,7 +67,7 @@ final class AppendApplier {
                     : new RunRefusal(runIndex, Reason.NOT_HERE, 0, state.findHint(mailboxId));
         }
         int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
-        if (!mailbox.selectChannel(channelId)) {
+        if (!mailbox.selectChannel(channelId) || !(device.isEmpty() || device.equals(mailbox.getSelectedOwner()))) {
             return new RunRefusal(runIndex, Reason.UNKNOWN_CHANNEL, 0, null);
         }
         long previousSequence = mailbox.getSelectedSequence();
@@ -76,6 +76,9 @@ final class AppendApplier {
             mailbox.recordChannelChange(channelId);
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
+        if (reason == null && LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE) <= previousSequence) {
+return new RunRefusal(runIndex, Reason.REPEATED, previousSequence, null);
+}
         return reason == null ? null : new RunRefusal(runIndex, reason, mailbox.getSelectedSequence(), null);
     }
 

@@ -35,8 +35,13 @@ public sealed interface Command {
     @Tag(1)
     record TakeOwnership(NodeInfo node, Limits limits, boolean isRestarted) implements Command {}
 
+    /** {@code device} is the name of the sending device's token, which must own the channels, or empty for other roles. */
     @Tag(2)
-    record AppendRuns(Slice runs) implements Command {}
+    record AppendRuns(Slice runs, String device) implements Command {
+public AppendRuns(Slice runs) {
+this(runs, "");
+}
+}
 
     @Tag(3)
     record InstallMailboxes(DataRequest.Install request) implements Command {}
@@ -44,9 +49,17 @@ public sealed interface Command {
     @Tag(4)
     record ApplyOperation(DataRequest.OperationGroup group) implements Command {}
 
-    /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. */
+    /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
     @Tag(5)
-    record Sweep(int bucket) implements Command {}
+    record Sweep(int bucket, boolean keepsNumbering) implements Command {
+public Sweep(int bucket) {
+this(bucket, true);
+}
+}
+
+/** Precedes all requests after a forced recovery. {@code count} is the shard's number of recoveries. */
+@Tag(110)
+record RecordRecovery(int count) implements Command {}
 
     /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
     @Tag(40)

@@ -63,7 +63,7 @@ public final class CommandApplier {
     private Response applyCommand(Command command) {
         switch (command) {
             case Command.AppendRuns append -> {
-                return appends.apply(append.runs());
+                return appends.apply(append.runs(), append.device());
             }
             case Command.ApplyOperation operation -> {
                 return operations.apply(operation.group());
@@ -77,7 +77,8 @@ public final class CommandApplier {
             case Command.AdvanceClock _ -> {}
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
-            case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket());
+            case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket(), sweep.keepsNumbering());
+case Command.RecordRecovery recovery -> recordRecovery(recovery.count());
             case Command.ForgetDeletion forget -> {
                 state.deletions.remove(forget.mailboxId());
                 state.deletionNotices.remove(forget.mailboxId());
@@ -125,6 +126,15 @@ public final class CommandApplier {
             }
         }
         state.lastInstalledIds[request.directoryShardId()] = highestId;
+    }
+
+    private void recordRecovery(int count) {
+        if (count > state.recoveryCount) {
+            state.recoveryCount = count;
+            for (long mailboxId : state.copyMailboxIds()) {
+                Objects.requireNonNull(state.findForUpdate(mailboxId)).skipLostIdentifiers();
+            }
+        }
     }
 
     private void discardCopy(Command.DiscardCopy command) {

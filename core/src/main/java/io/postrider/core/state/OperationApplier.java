@@ -71,8 +71,8 @@ final class OperationApplier {
             return new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox.name + "' is being deleted");
         }
         return switch (operation) {
-            case Operation.OpenChannel open -> openChannel(mailbox, open.sender());
-            case Operation.CloseChannel close -> closeChannel(mailbox, close.channelId());
+            case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open.sender(), state.interner);
+            case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups());
             case Operation.ReplaceGroup replace ->
                 updateGroup(
@@ -90,9 +90,9 @@ final class OperationApplier {
                 mailbox.controller = controller.source();
                 yield OperationResult.COMPLETED;
             }
-            case Operation.OpenSubscription open -> openSubscription(mailbox, open);
-            case Operation.Acknowledge acknowledge -> acknowledgeOffset(mailbox, acknowledge);
-            case Operation.DeleteSubscription delete -> deleteSubscription(mailbox, delete.name());
+            case Operation.OpenSubscription open -> SubscriptionApplier.openSubscription(mailbox, open);
+            case Operation.Acknowledge acknowledge -> SubscriptionApplier.acknowledgeOffset(mailbox, acknowledge);
+            case Operation.DeleteSubscription delete -> SubscriptionApplier.deleteSubscription(mailbox, delete);
             case Operation.DeleteDeadLetters delete -> DeadLetterApplier.deleteLetters(mailbox, delete.selection());
             case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
@@ -105,37 +105,7 @@ final class OperationApplier {
         return group == null ? Failures.describeMissingGroup(mailbox, name) : update.apply(group);
     }
 
-    private OperationResult openChannel(Mailbox mailbox, SenderIdentity sender) {
-        Channel channel = mailbox.channels.findBySender(sender);
-        if (channel != null && channel.sender.identity().generation() > sender.generation()) {
-            return new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again");
-        }
-        if (channel == null || channel.sender.identity().generation() < sender.generation()) {
-            // A new channel id fences the earlier generation, whose numbering continues.
-            long lastSequence = channel == null ? 0 : channel.getLastSequence();
-            if (channel != null) {
-                mailbox.removeChannel(channel.id);
-            }
-            channel = new Channel(++mailbox.lastChannelId, state.interner.internSender(sender), lastSequence);
-            mailbox.putChannel(channel);
-        }
-        return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
-    }
 
-    private static OperationResult closeChannel(Mailbox mailbox, int channelId) {
-        Channel channel = mailbox.channels.findById(channelId);
-        if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) {
-            return OperationResult.COMPLETED;
-        }
-        SenderIdentity sender = channel.sender.identity();
-        if (sender.kind() == SenderIdentity.Kind.UNNAMED && !sender.site().isEmpty()) {
-            channel.closed = true;
-            mailbox.recordChannelChange(channelId);
-        } else {
-            mailbox.removeChannel(channelId);
-        }
-        return OperationResult.COMPLETED;
-    }
 
     private @Nullable OperationResult queueMove(Mailbox mailbox, PendingMove move) {
         if (mailbox.moves.size() >= MAX_PENDING_MOVES) {
@@ -168,49 +138,6 @@ final class OperationApplier {
         return delete.awaitResult() ? null : OperationResult.COMPLETED;
     }
 
-    private static OperationResult openSubscription(Mailbox mailbox, Operation.OpenSubscription open) {
-        Subscription subscription = mailbox.findSubscription(open.name());
-        if (subscription == null) {
-            subscription = new Subscription(
-                    open.name(),
-                    open.temporary() ? mailbox.inbox.getNextOffset() : mailbox.getStartOffset(),
-                    open.temporary(),
-                    0);
-            mailbox.subscriptions = ImmutableLists.append(mailbox.subscriptions, subscription);
-        }
-        return new OperationResult.Messages(subscription.cursor(), Slice.EMPTY);
-    }
 
-    private static OperationResult acknowledgeOffset(Mailbox mailbox, Operation.Acknowledge acknowledge) {
-        Subscription subscription = mailbox.findSubscription(acknowledge.name());
-        if (subscription == null) {
-            return Failures.describeMissingSubscription(mailbox, acknowledge.name());
-        }
-        if (acknowledge.offset() >= mailbox.inbox.getNextOffset()) {
-            return new Failure(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "offset " + acknowledge.offset() + " is beyond the last offset "
-                            + (mailbox.inbox.getNextOffset() - 1) + " of '" + mailbox.name + "'");
-        }
-        Subscription advanced = new Subscription(
-                subscription.name(),
-                Math.max(subscription.cursor(), acknowledge.offset() + 1),
-                subscription.temporary(),
-                0);
-        mailbox.subscriptions = mailbox.subscriptions.stream()
-                .map(other -> other == subscription ? advanced : other)
-                .toList();
-        return OperationResult.COMPLETED;
-    }
 
-    private static OperationResult deleteSubscription(Mailbox mailbox, String name) {
-        Subscription subscription = mailbox.findSubscription(name);
-        if (subscription != null) {
-            mailbox.subscriptions = ImmutableLists.remove(mailbox.subscriptions, subscription);
-            if (!subscription.temporary()) {
-                mailbox.retainedOffset = mailbox.inbox.getNextOffset();
-            }
-        }
-        return OperationResult.COMPLETED;
-    }
 }

@@ -45,6 +45,9 @@ public final class ShardState {
     NodeInfo owner;
 
     long lastReservationId;
+
+    /** The number of forced recoveries that the mailboxes have accounted for. */
+    public int recoveryCount;
     /** The wall clock of the last entry. */
     public long timeMs;
 

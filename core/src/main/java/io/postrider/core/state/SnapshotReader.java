@@ -59,7 +59,8 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
         state.owner = shard.owner();
         state.clockMs = shard.clockMs();
         state.limits = shard.limits();
-        state.lastReservationId = shard.lastReservationId();
+        state.recoveryCount = shard.recoveryCount();
+state.lastReservationId = shard.lastReservationId();
         Arrays.setAll(state.lastInstalledIds, shard.lastInstalledIds()::get);
         shard.deletions()
                 .forEach(deletion -> state.deletions.put(deletion.location().mailboxId(), deletion));

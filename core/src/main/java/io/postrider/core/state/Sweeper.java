@@ -17,11 +17,11 @@ public final class Sweeper {
         return (int) ((mailboxId * 0x9e3779b97f4a7c15L) >>> 60);
     }
 
-    static void sweep(ShardState state, int bucket) {
+    static void sweep(ShardState state, int bucket, boolean keepsNumbering) {
         Arrays.stream(state.copyMailboxIds())
                 .filter(mailboxId -> getBucket(mailboxId) == bucket)
                 .sorted()
-                .forEach(mailboxId -> sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId))));
+                .forEach(mailboxId -> sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId)), keepsNumbering));
         if (state.store.markSparsePages()) {
             state.getMailboxes().forEach(mailbox -> mailbox.inbox.compact());
         }
@@ -30,9 +30,9 @@ public final class Sweeper {
         }
     }
 
-    private static void sweepMailbox(ShardState state, Mailbox mailbox) {
+    private static void sweepMailbox(ShardState state, Mailbox mailbox, boolean keepsNumbering) {
         int maxIdleMinutes = state.limits.idleChannelMinutes();
-        mailbox.sweep(state.timeMs, maxIdleMinutes);
+        mailbox.sweep(state.timeMs, maxIdleMinutes, keepsNumbering);
         for (Route route : List.copyOf(mailbox.getRoutes())) {
             if (route.entries.isEmpty() && ++route.idleMinutes > maxIdleMinutes) {
                 state.removeRoute(mailbox, route);

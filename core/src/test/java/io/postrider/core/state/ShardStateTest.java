@@ -27,7 +27,7 @@ class ShardStateTest {
     void acceptsOverlappingRunsOnceAndRefusesGaps() {
         Mailbox mailbox = shard.createMailbox(1);
         assertThat(shard.append(1, 1, 3)).isEmpty();
-        assertThat(shard.append(1, 2, 4)).isEmpty();
+        assertThat(shard.append(1, 2, 4)).containsExactly(new RunRefusal(0, Reason.REPEATED, 3, null));
         assertThat(shard.append(1, 7, 1)).containsExactly(new RunRefusal(0, Reason.SEQUENCE_GAP, 5, null));
         assertThat(mailbox.inbox.getNextOffset()).isEqualTo(5);
     }

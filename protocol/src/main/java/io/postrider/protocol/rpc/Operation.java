@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An operation on one mailbox. The result is {@code Completed} unless another is named, or else {@code Pending},
  * {@code NotHere} or a {@code Failure}. Reads are linearizable.
+ *
+ * <p>An {@code owner} is the name of the principal for which the operation acts. The leader sets it, unless an operator has.
  */
 public sealed interface Operation {
 
@@ -23,7 +25,11 @@ public sealed interface Operation {
     record OpenChannel(SenderIdentity sender) implements Operation {}
 
     @Tag(2)
-    record CloseChannel(int channelId) implements Operation {}
+    record CloseChannel(int channelId, String owner) implements Operation {
+public CloseChannel(int channelId) {
+this(channelId, "");
+}
+}
 
     /** Returns the {@code ChannelState} of any generation of the sender, with zeros if there is none. */
     @Tag(3)
@@ -81,7 +87,11 @@ public sealed interface Operation {
      * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes
      */
     @Tag(15)
-    record OpenSubscription(String name, boolean temporary) implements Deduplicated {}
+    record OpenSubscription(String name, boolean temporary, String owner) implements Deduplicated {
+public OpenSubscription(String name, boolean temporary) {
+this(name, temporary, "");
+}
+}
 
     /**
      * Returns {@code Messages} from {@code fromOffset}, or from the cursor if that is higher. It is {@code Pending}
@@ -92,10 +102,18 @@ public sealed interface Operation {
 
     /** Cumulative and inclusive. */
     @Tag(17)
-    record Acknowledge(String name, long offset) implements Operation {}
+    record Acknowledge(String name, long offset, String owner) implements Operation {
+public Acknowledge(String name, long offset) {
+this(name, offset, "");
+}
+}
 
     @Tag(18)
-    record DeleteSubscription(String name) implements Deduplicated {}
+    record DeleteSubscription(String name, String owner) implements Deduplicated {
+public DeleteSubscription(String name) {
+this(name, "");
+}
+}
 
     /** Returns {@code DeadLetters}: a page with ids above {@code afterId}, which is empty after the last. */
     @Tag(19)

@@ -89,8 +89,8 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public boolean hasAcceptedDataLoss() {
-        return Memberships.getEpoch(getMembership()) > 0;
+    public int getRecoveryCount() {
+        return Memberships.getEpoch(getMembership());
     }
 
     @Override

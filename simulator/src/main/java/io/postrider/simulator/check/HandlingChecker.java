@@ -1,5 +1,6 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.state.Command;
@@ -35,10 +36,10 @@ final class HandlingChecker extends Checker {
     private final Map<GroupHistory, Integer> nextOffsets = new LinkedHashMap<>();
     private final Map<Attempt, Integer> failureCounts = new HashMap<>();
 
-    /** The first message that a mailbox accepted without a consumer, which the next consumer must get. */
+    /** For each mailbox without a group, the end of the messages that an earlier group was given or a reader has acknowledged. */
     private final Map<MailboxHistory, Long> retainedOffsets = new HashMap<>();
 
-    /** The mailboxes that had a consumer before the current operation. */
+    /** The mailboxes that had a group before the current operation. */
     private final Set<MailboxHistory> consumedMailboxes = new HashSet<>();
 
     /** The failed runs without a message that no dead letter has accounted for. */
@@ -76,28 +77,32 @@ final class HandlingChecker extends Checker {
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
-        if (!hasConsumer(acceptance.mailbox())) {
+        if (!hasActiveGroup(acceptance.mailbox())) {
             retainedOffsets.putIfAbsent(
                     acceptance.mailbox(), acceptance.record().offset());
         }
     }
 
-    private static boolean hasConsumer(MailboxHistory mailbox) {
+    private static boolean hasActiveGroup(MailboxHistory mailbox) {
         for (Group group : mailbox.state.groups) {
             if (!group.isDetaching()) {
                 return true;
             }
         }
-        return mailbox.state.subscriptions.stream().anyMatch(subscription -> !subscription.temporary());
+        return false;
     }
 
     @Override
     public void onCommandCommitted(int shardId, long term, Command command) {
-        retainedOffsets.keySet().removeIf(HandlingChecker::hasConsumer);
+        retainedOffsets.keySet().removeIf(HandlingChecker::hasActiveGroup);
+        retainedOffsets.replaceAll((mailbox, offset) -> mailbox.state.subscriptions.stream()
+                .filter(subscription -> !subscription.temporary() && subscription.cursor() > mailbox.subscriptionStarts.getOrDefault(subscription.name(), 0L))
+                .mapToLong(Subscription::cursor)
+                .reduce(offset, Math::max));
         consumedMailboxes.clear();
         if (command instanceof Command.ApplyOperation) {
             history.mailboxes.values().stream()
-                    .filter(HandlingChecker::hasConsumer)
+                    .filter(HandlingChecker::hasActiveGroup)
                     .forEach(consumedMailboxes::add);
         } else if (command instanceof Command.FailRun failure
                 && failure.message().startsWith("the group cannot have")

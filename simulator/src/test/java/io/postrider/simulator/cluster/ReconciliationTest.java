@@ -1,5 +1,12 @@
 package io.postrider.simulator.cluster;
 
+import java.util.concurrent.CompletableFuture;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -61,6 +68,41 @@ class ReconciliationTest {
         loseChanges(() -> moveMailbox(destinationShardId), sourceShardId);
         assertThat(countMailboxes()).isEqualTo(1);
         assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void readerAheadOfARecoveredMailboxSkipsNoLaterMessage() {
+        Subscription reader = fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
+        List<Message> lostMessages = new ArrayList<>();
+        loseChanges(() -> {
+            sendMessages(10);
+            lostMessages.addAll(fixture.await(reader.poll(60_000)));
+        }, sourceShardId);
+        sendMessages(15);
+        assertThat(lostMessages).hasSize(10);
+        long lostOffset = lostMessages.getLast().offset();
+        fixture.await(reader.acknowledge(lostOffset));
+        fixture.runFor(3000);
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(15).allMatch(message -> message.offset() > lostOffset);
+    }
+
+    private void sendMessages(int count) {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = SenderSession.createUnnamed(fixture.getClient().router(), "").openChannel(NAME, new ClusterAccess.ChannelListener() {
+            @Override
+            public void onAcknowledged(long sequence) {
+                if (sequence == count) {
+                    saved.complete(null);
+                }
+            }
+
+            @Override
+            public void onFailed(Failure failure, boolean inDoubt) {
+                throw new AssertionError(failure);
+            }
+        });
+        IntStream.range(0, count).forEach(index -> channel.send(Values.encode(index)));
+        fixture.await(saved);
     }
 
     @Test

@@ -1,0 +1,64 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Interner;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Operation;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and closes the channels of a mailbox. */
+final class ChannelApplier {
+    private ChannelApplier() {}
+
+    static OperationResult openChannel(Mailbox mailbox, SenderIdentity sender, Interner interner) {
+        Channel channel = mailbox.channels.findBySender(sender);
+        Failure refusal = channel == null ? null : checkReopening(channel, sender);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (channel == null || channel.isExpired() || channel.sender.identity().generation() < sender.generation()) {
+            // A new channel id fences the earlier generation, whose numbering continues.
+            long lastSequence = channel == null ? 0 : channel.getLastSequence();
+            if (channel != null) {
+                mailbox.removeChannel(channel.id);
+            }
+            channel = new Channel(++mailbox.lastChannelId, interner.internSender(sender), lastSequence);
+            mailbox.putChannel(channel);
+        }
+        return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
+    }
+
+    private static @Nullable Failure checkReopening(Channel channel, SenderIdentity sender) {
+        SenderIdentity current = channel.sender.identity();
+        if (current.generation() > sender.generation() && !channel.isExpired()) {
+            return new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again");
+        }
+        // An operator's test under the name of a device must not lock that device out.
+        return current.generation() == sender.generation() || current.owner().equals(Principal.OPERATOR_NAME)
+                ? Ownership.checkInstance(current, sender)
+                : Ownership.checkAccess("sender", sender.name(), current.owner(), sender.owner());
+    }
+
+    static OperationResult closeChannel(Mailbox mailbox, Operation.CloseChannel close) {
+        Channel channel = mailbox.channels.findById(close.channelId());
+        if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) {
+            return OperationResult.COMPLETED;
+        }
+        SenderIdentity sender = channel.sender.identity();
+        if (!Ownership.isOperator(close.owner()) && !close.owner().equals(sender.owner())) {
+            return Ownership.createRefusal("sender", sender.name(), sender.owner(), close.owner());
+        }
+        if (sender.kind() == SenderIdentity.Kind.UNNAMED && !sender.site().isEmpty()) {
+            channel.closed = true;
+            mailbox.recordChannelChange(channel.id);
+        } else {
+            mailbox.removeChannel(channel.id);
+        }
+        return OperationResult.COMPLETED;
+    }
+}

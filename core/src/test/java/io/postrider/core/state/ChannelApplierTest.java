@@ -1,0 +1,78 @@
+package io.postrider.core.state;
+
+import java.util.stream.IntStream;
+import java.util.List;
+import io.postrider.protocol.rpc.DataResponse.RunRefusal;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.core.mailbox.Mailbox;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ChannelApplierTest {
+    private final ShardFixture shard = new ShardFixture(10);
+    private final Mailbox mailbox = shard.createMailbox(1);
+
+    @ParameterizedTest
+    @CsvSource({"OUTBOX, operator", "UNNAMED, operator", "NAMED, operator", "UNNAMED, gateway", "NAMED, gateway"})
+    void deviceCannotUseTheChannelOfAnotherOwner(SenderIdentity.Kind kind, String owner) {
+        int channelId = ((OperationResult.ChannelState) openChannel(kind, 1, owner)).channelId();
+        assertThat(appendMessage(channelId, "device")).containsExactly(Reason.UNKNOWN_CHANNEL);
+        assertThat(openChannel(kind, 1, "device")).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        shard.execute(1, new Operation.CloseChannel(channelId, "device"));
+        assertThat(appendMessage(channelId, owner)).isEmpty();
+        assertThat(mailbox.inbox.getNextOffset()).isOne();
+    }
+
+    @Test
+    void senderNamePassesToAnIssuedTokenButNotFromIt() {
+        List<String> owners = List.of("operator", "device", "gateway", "gateway", "device", "other", "operator");
+        assertThat(IntStream.range(0, owners.size()).mapToObj(index -> openChannel(SenderIdentity.Kind.NAMED, index + 1, owners.get(index)) instanceof OperationResult.ChannelState))
+                .containsExactly(true, true, true, true, false, false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 4", "false, 0"})
+    void expiredChannelKeepsItsNumberingExceptInLogsOfFormat1(boolean keepsNumbering, long expectedSequence) {
+        shard.append(1, 1, 4);
+        for (int minute = 0; minute < 2 * Limits.DEFAULT.idleChannelMinutes(); minute++) {
+            shard.apply(new Command.Sweep(Sweeper.getBucket(1), keepsNumbering));
+        }
+        ShardFixture restored = new ShardFixture(10);
+        SnapshotReader reader = new SnapshotReader(restored.state);
+        ShardFixture.drainSnapshot(new SnapshotWriter(shard.state, ShardFixture.CHUNK_BYTES), reader::writeChunk);
+        reader.finish();
+        for (ShardFixture replica : List.of(shard, restored)) {
+            assertThat(replica.append(1, 5, 1)).extracting(RunRefusal::reason).containsExactly(Reason.UNKNOWN_CHANNEL);
+            assertThat(replica.execute(1, new Operation.OpenChannel(new SenderIdentity(SenderIdentity.Kind.NAMED, "device", 2, ""))))
+                    .isEqualTo(new OperationResult.ChannelState(2, 2, expectedSequence));
+        }
+    }
+
+    @Test
+    void channelIdThatARecoveryLostIsNotGivenToAnotherSender() {
+        int lostChannelId = mailbox.lastChannelId + 1;
+        shard.apply(new Command.RecordRecovery(1));
+        openChannel(SenderIdentity.Kind.NAMED, 1, "device");
+        assertThat(appendMessage(lostChannelId, "device")).containsExactly(Reason.UNKNOWN_CHANNEL);
+    }
+
+    private OperationResult openChannel(SenderIdentity.Kind kind, int generation, String owner) {
+        return shard.execute(1, new Operation.OpenChannel(new SenderIdentity(kind, "rig", generation, "", owner)));
+    }
+
+    private List<Reason> appendMessage(int channelId, String device) {
+        byte[] run = new byte[MessageRun.HEADER_BYTES + Integer.BYTES];
+        MessageRun.putHeader(run, 0, 1, 1, channelId, 1);
+        return ((DataResponse.Appended) shard.apply(new Command.AppendRuns(Slice.of(run), device))).refusals().stream().map(RunRefusal::reason).toList();
+    }
+}
