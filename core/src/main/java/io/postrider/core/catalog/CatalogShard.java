@@ -18,7 +18,7 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,12 +75,12 @@ public final class CatalogShard implements ShardService {
     }
 
     @Override
-    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+    public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         if (!(request instanceof CatalogRequest catalogRequest)) {
             responder.accept(Refusals.createWrongShardFailure(request, ShardIds.CATALOG));
             return;
         }
-        Failure refusal = Refusals.checkRole(request, role, catalogRequest.getRequiredRole());
+        Failure refusal = Refusals.checkRole(request, principal.role(), catalogRequest.getRequiredRole());
         if (refusal == null && queuedUpdates.size() >= MAX_QUEUED_UPDATES) {
             refusal = new Failure(ErrorCode.UNAVAILABLE, "the catalog has " + MAX_QUEUED_UPDATES + " queued updates");
         }

@@ -18,7 +18,7 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.Principal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,12 +60,12 @@ public final class DirectoryShard implements ShardService {
     }
 
     @Override
-    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+    public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         if (!(request instanceof DirectoryRequest directoryRequest)) {
             responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
             return;
         }
-        Failure refusal = Refusals.checkRole(request, role, directoryRequest.getRequiredRole());
+        Failure refusal = Refusals.checkRole(request, principal.role(), directoryRequest.getRequiredRole());
         if (refusal != null) {
             responder.accept(refusal);
             return;

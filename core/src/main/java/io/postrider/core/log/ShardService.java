@@ -2,7 +2,7 @@ package io.postrider.core.log;
 
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.Principal;
 import java.util.function.Consumer;
 
 /** One replica of the catalog, a directory shard or a data shard. */
@@ -11,10 +11,10 @@ public interface ShardService extends StateMachine {
     void start(ReplicatedLog log);
 
     /**
-     * Handles a request on the leader, after checking that {@code role} may make it. When leadership is lost, the host
+     * Handles a request on the leader, after checking that {@code principal} may make it. When leadership is lost, the host
      * answers all open requests with {@code NotLeader} and ignores later calls of their responders.
      */
-    void onRequest(Request request, Role role, Consumer<Response> responder);
+    void onRequest(Request request, Principal principal, Consumer<Response> responder);
 
     /** Warms a follower that is about to become the leader, and then runs {@code onReady}. */
     default void prepareLeadership(Runnable onReady) {

@@ -63,7 +63,11 @@ public final class Interner {
 
     public Channel.Sender internSender(SenderIdentity identity) {
         return internValue(
-                identity, () -> new Channel.Sender(identity, identity.name().getBytes(StandardCharsets.UTF_8), identity.owner().intern()));
+                identity,
+                () -> new Channel.Sender(
+                        identity,
+                        identity.name().getBytes(StandardCharsets.UTF_8),
+                        identity.owner().intern()));
     }
 
     /** Drops the entries that were not used since the previous call. */

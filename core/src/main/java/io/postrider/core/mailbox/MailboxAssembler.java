@@ -53,7 +53,9 @@ public final class MailboxAssembler {
         mailbox.epoch = header.epoch();
         mailbox.inbox.releaseBefore(header.firstOffset());
         mailbox.retainedOffset = header.retainedOffset();
-        mailbox.readerOffsets = header.recoveryOffsets().isEmpty() ? ReaderOffsets.IDENTITY : new ReaderOffsets(header.recoveryOffsets());
+        mailbox.readerOffsets = header.recoveryOffsets().isEmpty()
+                ? ReaderOffsets.IDENTITY
+                : new ReaderOffsets(header.recoveryOffsets());
         mailbox.moveId = header.moveId();
         mailbox.lastChannelId = header.lastChannelId();
         mailbox.lastGroupId = header.lastGroupId();

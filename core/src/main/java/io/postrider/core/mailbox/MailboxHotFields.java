@@ -86,7 +86,9 @@ public abstract class MailboxHotFields extends Inbox {
 
     /** A named sender's last sequence stays, because its next instance would otherwise send everything again. */
     final void expireChannel(Channel channel, boolean keepsNumbering) {
-        if (!keepsNumbering || channel.sender.identity().kind() != SenderIdentity.Kind.NAMED || channel.getLastSequence() == 0) {
+        if (!keepsNumbering
+                || channel.sender.identity().kind() != SenderIdentity.Kind.NAMED
+                || channel.getLastSequence() == 0) {
             removeChannel(channel.id);
         } else if (!channel.closed) {
             channel.closed = true;

@@ -38,7 +38,8 @@ public sealed interface MailboxPart {
             long specHash,
             boolean hasCheckedDeletion,
             long clockOffsetMs,
-            @Nullable TimerHold moveHold, List<Long> recoveryOffsets)
+            @Nullable TimerHold moveHold,
+            List<Long> recoveryOffsets)
             implements MailboxPart {}
 
     @Tag(2)

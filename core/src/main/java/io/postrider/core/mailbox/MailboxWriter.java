@@ -112,7 +112,8 @@ public final class MailboxWriter {
                 mailbox.specHash,
                 mailbox.hasCheckedDeletion,
                 mailbox.clockOffsetMs,
-                mailbox.moveHold, mailbox.readerOffsets.recoveryOffsets()));
+                mailbox.moveHold,
+                mailbox.readerOffsets.recoveryOffsets()));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -6,7 +6,8 @@ package io.postrider.core.mailbox;
  * @param owner the name of the principal that created it; empty from format 1 until it is opened again
  * @param openedAtOffset the end of the inbox at its creation
  */
-public record Subscription(String name, long cursor, boolean temporary, int idleMinutes, String owner, long openedAtOffset) {
+public record Subscription(
+        String name, long cursor, boolean temporary, int idleMinutes, String owner, long openedAtOffset) {
     public Subscription withCursor(long newCursor, int newIdleMinutes) {
         return new Subscription(name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset);
     }

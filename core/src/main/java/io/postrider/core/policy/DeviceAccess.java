@@ -1,16 +1,16 @@
 package io.postrider.core.policy;
 
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
-import java.util.List;
 import io.postrider.core.directory.Glob;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.runtime.DeviceToken;
-import io.postrider.protocol.runtime.Role;
-import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.Role;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the name and the mailbox patterns of a device's token to its operations. */
@@ -19,14 +19,21 @@ public final class DeviceAccess {
 
     /** Returns {@code operation} with its owner set. Only an operator may act for another owner. */
     public static Operation bindOwner(Operation operation, Principal principal) {
-        UnaryOperator<String> resolve = owner -> owner.isEmpty() || principal.role() == Role.DEVICE ? principal.getName() : owner;
+        UnaryOperator<String> resolve =
+                owner -> owner.isEmpty() || principal.role() == Role.DEVICE ? principal.getName() : owner;
         return switch (operation) {
-            case Operation.OpenChannel(SenderIdentity sender) -> new Operation.OpenChannel(sender.withOwner(resolve.apply(sender.owner())));
-            case Operation.GetChannel(SenderIdentity sender) -> new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())));
-            case Operation.CloseChannel(int channelId, String owner) -> new Operation.CloseChannel(channelId, resolve.apply(owner));
-            case Operation.OpenSubscription(String name, boolean temporary, String owner) -> new Operation.OpenSubscription(name, temporary, resolve.apply(owner));
-            case Operation.Acknowledge(String name, long offset, String owner) -> new Operation.Acknowledge(name, offset, resolve.apply(owner));
-            case Operation.DeleteSubscription(String name, String owner) -> new Operation.DeleteSubscription(name, resolve.apply(owner));
+            case Operation.OpenChannel(SenderIdentity sender) ->
+                new Operation.OpenChannel(sender.withOwner(resolve.apply(sender.owner())));
+            case Operation.GetChannel(SenderIdentity sender) ->
+                new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())));
+            case Operation.CloseChannel(int channelId, String owner) ->
+                new Operation.CloseChannel(channelId, resolve.apply(owner));
+            case Operation.OpenSubscription(String name, boolean temporary, String owner) ->
+                new Operation.OpenSubscription(name, temporary, resolve.apply(owner));
+            case Operation.Acknowledge(String name, long offset, String owner) ->
+                new Operation.Acknowledge(name, offset, resolve.apply(owner));
+            case Operation.DeleteSubscription(String name, String owner) ->
+                new Operation.DeleteSubscription(name, resolve.apply(owner));
             default -> operation;
         };
     }
@@ -35,7 +42,8 @@ public final class DeviceAccess {
     public static @Nullable Failure checkOperation(Principal principal, Operation operation, String mailbox) {
         return switch (operation) {
             case Operation.Locate _ -> null;
-            case Operation.OpenChannel _, Operation.GetChannel _, Operation.CloseChannel _ -> checkSend(principal, mailbox);
+            case Operation.OpenChannel _, Operation.GetChannel _, Operation.CloseChannel _ ->
+                checkSend(principal, mailbox);
             default -> checkPatterns(principal.token(), DeviceToken::subscribe, "subscribe", mailbox);
         };
     }
@@ -45,10 +53,15 @@ public final class DeviceAccess {
         return checkPatterns(principal.token(), DeviceToken::send, "send", mailbox);
     }
 
-    private static @Nullable Failure checkPatterns(@Nullable DeviceToken token, Function<DeviceToken, List<String>> patterns, String action, String mailbox) {
-        if (token == null || patterns.apply(token).stream().anyMatch(pattern -> new Glob(pattern).matchesName(mailbox))) {
+    private static @Nullable Failure checkPatterns(
+            @Nullable DeviceToken token, Function<DeviceToken, List<String>> patterns, String action, String mailbox) {
+        if (token == null
+                || patterns.apply(token).stream().anyMatch(pattern -> new Glob(pattern).matchesName(mailbox))) {
             return null;
         }
-        return new Failure(ErrorCode.UNAUTHORIZED, "token '" + token.name() + "' may not " + action + " to '" + mailbox + "'; its patterns are " + patterns.apply(token));
+        return new Failure(
+                ErrorCode.UNAUTHORIZED,
+                "token '" + token.name() + "' may not " + action + " to '" + mailbox + "'; its patterns are "
+                        + patterns.apply(token));
     }
 }

@@ -16,6 +16,7 @@ import io.postrider.protocol.rpc.DataResponse.RunRefusal;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -48,7 +49,8 @@ final class AppendServer {
     private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
     private long queuedBytes;
 
-    private record Batch(Slice runs, boolean isOutput, Consumer<Response> responder, long arrivalMs, long arrivalNs) {}
+    private record Batch(
+            Slice runs, Principal principal, Consumer<Response> responder, long arrivalMs, long arrivalNs) {}
 
     AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
@@ -59,26 +61,26 @@ final class AppendServer {
         admission = new DeferredTask(leadership, 1, this::admitBatches);
     }
 
-    void onAppend(Slice runs, Role role, Consumer<Response> responder) {
+    void onAppend(Slice runs, Principal principal, Consumer<Response> responder) {
         Failure failure = validateRuns(runs);
         if (failure != null) {
             responder.accept(failure);
         } else {
-            moves.admitOrHold(runs, () -> enqueueBatch(runs, role, responder));
+            moves.admitOrHold(runs, () -> enqueueBatch(runs, principal, responder));
         }
     }
 
-    private void enqueueBatch(Slice runs, Role role, Consumer<Response> responder) {
+    private void enqueueBatch(Slice runs, Principal principal, Consumer<Response> responder) {
         Batch batch = new Batch(
                 runs,
-                role == Role.NODE,
+                principal,
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
         if (queuedBytes > MAX_QUEUED_BYTES) {
             proposeExcept(batch, _ -> Reason.THROTTLED);
         } else {
-            (batch.isOutput() ? outboxBatches : clientBatches).add(batch);
+            (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
             queuedBytes += runs.length();
             admitBatches();
         }
@@ -121,7 +123,7 @@ final class AppendServer {
             } else if (moves.throttledMailboxIds.isEmpty()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
                     && !hasDepartedMailbox(batch.runs())) {
-                proposeRuns(batch.runs(), batch.isOutput(), batch.responder());
+                proposeRuns(batch.runs(), batch.principal(), batch.responder());
             } else {
                 proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
             }
@@ -177,12 +179,12 @@ final class AppendServer {
         return moves.throttledMailboxIds.contains(mailboxId) ? Reason.THROTTLED : null;
     }
 
-    private void proposeRuns(Slice runs, boolean isOutput, Consumer<Response> responder) {
+    private void proposeRuns(Slice runs, Principal principal, Consumer<Response> responder) {
         leadership.counters.acceptedBytes += runs.length();
         List<Integer> destinations = moves.listDestinations(runs);
         leadership.entries.proposeMessages(
                 runs,
-                isOutput,
+                principal,
                 destinations.isEmpty()
                         ? responder
                         : response -> responder.accept(new DataResponse.Appended(
@@ -219,7 +221,7 @@ final class AppendServer {
             batch.responder().accept(new DataResponse.Appended(refusals));
             return;
         }
-        proposeRuns(admitted.toSlice(), batch.isOutput(), response -> {
+        proposeRuns(admitted.toSlice(), batch.principal(), response -> {
             for (RunRefusal refusal : ((DataResponse.Appended) response).refusals()) {
                 refusals.add(new RunRefusal(
                         admittedIndexes.getInt(refusal.runIndex()),

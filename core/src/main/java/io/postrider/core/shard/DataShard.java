@@ -17,6 +17,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -94,14 +95,14 @@ public final class DataShard implements ShardService {
     }
 
     @Override
-    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+    public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         if (request instanceof DataRequest.Append append) {
             counters.stages.addSample(
-                    role == Role.NODE ? Stage.OUTBOX_BATCHING : Stage.SENDER_BATCHING,
+                    principal.role() == Role.NODE ? Stage.OUTBOX_BATCHING : Stage.SENDER_BATCHING,
                     TimeUnit.MICROSECONDS.toNanos(append.waitMicros()));
         }
         if (request instanceof DataRequest dataRequest) {
-            Objects.requireNonNull(leader).onRequest(dataRequest, role, responder);
+            Objects.requireNonNull(leader).onRequest(dataRequest, principal, responder);
         } else {
             responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
         }

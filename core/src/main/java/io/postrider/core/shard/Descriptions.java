@@ -26,7 +26,9 @@ final class Descriptions {
         List<MailboxDescription.Subscription> subscriptions = mailbox.subscriptions.stream()
                 .filter(subscription -> !subscription.temporary())
                 .map(subscription -> new MailboxDescription.Subscription(
-                        subscription.name(), mailbox.readerOffsets.toReaderOffset(subscription.cursor()), nextOffset - subscription.cursor()))
+                        subscription.name(),
+                        mailbox.readerOffsets.toReaderOffset(subscription.cursor()),
+                        nextOffset - subscription.cursor()))
                 .toList();
         long backlog = nextOffset - mailbox.getStartOffset();
         for (MailboxDescription.Group group : groups) {

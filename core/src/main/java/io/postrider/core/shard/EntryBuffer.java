@@ -8,6 +8,8 @@ import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,10 +67,13 @@ final class EntryBuffer {
         requestEntry(false);
     }
 
-    void proposeMessages(Slice runs, boolean isOutput, Consumer<Response> callback) {
-        addCommand(new Command.AppendRuns(runs), runs.length(), callback);
+    void proposeMessages(Slice runs, Principal principal, Consumer<Response> callback) {
+        addCommand(
+                new Command.AppendRuns(runs, principal.role() == Role.DEVICE ? principal.getName() : ""),
+                runs.length(),
+                callback);
         messageBytes += runs.length();
-        requestEntry(isOutput || pacer.justifiesEntry(messageBytes));
+        requestEntry(principal.role() == Role.NODE || pacer.justifiesEntry(messageBytes));
     }
 
     void onEntryApplied(long elapsedNs) {

@@ -1,7 +1,5 @@
 package io.postrider.core.shard;
 
-import org.jspecify.annotations.Nullable;
-import io.postrider.protocol.runtime.Principal;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.protocol.codec.LittleEndian;
@@ -13,10 +11,12 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code Execute} request. It is answered when all items are finished, or after a short time with some pending. */
 final class HeldRequest {
@@ -47,7 +47,8 @@ final class HeldRequest {
         boolean finished;
 
         /** The device whose patterns have not yet been compared with the mailbox's name. */
-        @Nullable Principal uncheckedPrincipal;
+        @Nullable
+        Principal uncheckedPrincipal;
 
         private Item(Operation operation, DataRequest.Item request) {
             this.operation = operation;

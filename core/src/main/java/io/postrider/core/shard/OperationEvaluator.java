@@ -1,7 +1,5 @@
 package io.postrider.core.shard;
 
-import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.core.state.Ownership;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.mailbox.Group;
@@ -11,11 +9,13 @@ import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.HeldRequest.Item;
 import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
+import io.postrider.core.state.Ownership;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.Arrays;
@@ -199,7 +199,10 @@ final class OperationEvaluator {
         }
         SenderIdentity current = channel.sender.identity();
         OperationResult refusal = Ownership.checkInstance(current, sender);
-        return refusal != null ? refusal : new OperationResult.ChannelState(channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
+        return refusal != null
+                ? refusal
+                : new OperationResult.ChannelState(
+                        channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
     }
 
     private @Nullable OperationResult pollMessages(Mailbox mailbox, Operation.Poll poll) {
@@ -210,12 +213,15 @@ final class OperationEvaluator {
         Inbox inbox = mailbox.inbox;
         int maxBytes = Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES);
         ByteWriter records = new ByteWriter();
-        long offset = inbox.findMessage(Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
+        long offset = inbox.findMessage(
+                Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
         for (; offset < inbox.getNextOffset() && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
             records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
             state.store.copyRecord(inbox.getReference(offset), records);
         }
-        return records.getSize() == 0 ? null : new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(offset), records.toSlice());
+        return records.getSize() == 0
+                ? null
+                : new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(offset), records.toSlice());
     }
 
     private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {

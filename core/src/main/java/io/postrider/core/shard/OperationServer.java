@@ -1,14 +1,13 @@
 package io.postrider.core.shard;
 
-import io.postrider.core.policy.DeviceAccess;
-import io.postrider.protocol.runtime.Principal;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.shard.HeldRequest.Item;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.Principal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,8 @@ final class OperationServer {
         };
         boolean needsBarrier = false;
         for (DataRequest.OperationGroup requested : request.groups()) {
-DataRequest.OperationGroup group = new DataRequest.OperationGroup(DeviceAccess.bindOwner(requested.operation(), principal), requested.items());
+            DataRequest.OperationGroup group = new DataRequest.OperationGroup(
+                    DeviceAccess.bindOwner(requested.operation(), principal), requested.items());
             List<Item> items = authorizeItems(call.addItems(group), principal);
             Failure failure = OperationValidator.validate(group, principal.role(), leadership.context.validator());
             if (failure != null) {
@@ -82,7 +82,10 @@ DataRequest.OperationGroup group = new DataRequest.OperationGroup(DeviceAccess.b
             item.uncheckedPrincipal = principal;
             checkPatterns(item);
         }
-        return items.stream().filter(item -> item.isOpen() && (item.uncheckedPrincipal == null || item.operation instanceof Operation.Read)).toList();
+        return items.stream()
+                .filter(item ->
+                        item.isOpen() && (item.uncheckedPrincipal == null || item.operation instanceof Operation.Read))
+                .toList();
     }
 
     /** The name of an absent mailbox is unknown, so its item is checked again if the mailbox arrives. */

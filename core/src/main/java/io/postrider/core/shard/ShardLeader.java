@@ -1,6 +1,5 @@
 package io.postrider.core.shard;
 
-import io.postrider.protocol.runtime.Principal;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
@@ -15,6 +14,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -42,8 +42,8 @@ final class ShardLeader implements ShardListener {
         leadership.propose(
                 new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted));
         if (leadership.log.getRecoveryCount() > leadership.state.recoveryCount) {
-leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount()));
-}
+            leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount()));
+        }
         outboxes = new OutboxDriver(leadership);
         timers = new TimerDriver(leadership);
         scheduler = new HandlerScheduler(leadership, outboxes, timers);
@@ -84,20 +84,20 @@ leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount())
         timers.onEntryApplied(leadership.state.clockMs);
     }
 
-    void onRequest(DataRequest request, Role role, Consumer<Response> responder) {
+    void onRequest(DataRequest request, Principal principal, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
             case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
             case DataRequest.GetReport _, DataRequest.Reconcile _, DataRequest.ReclaimNames _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
-        Failure refusal = Refusals.checkRole(request, role, requiredRole);
+        Failure refusal = Refusals.checkRole(request, principal.role(), requiredRole);
         if (refusal != null) {
             responder.accept(refusal);
             return;
         }
         switch (request) {
-            case DataRequest.Append append -> appends.onAppend(append.runs(), role, responder);
-            case DataRequest.Execute execute -> operations.onExecute(execute, Principal.of(role), responder);
+            case DataRequest.Append append -> appends.onAppend(append.runs(), principal, responder);
+            case DataRequest.Execute execute -> operations.onExecute(execute, principal, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace _ ->
                 responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));

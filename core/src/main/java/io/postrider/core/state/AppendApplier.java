@@ -59,7 +59,8 @@ final class AppendApplier {
         return refusals == null ? ALL_ACCEPTED : new DataResponse.Appended(refusals);
     }
 
-    private @Nullable RunRefusal applyRun(@Nullable Mailbox mailbox, byte[] array, int position, int runIndex, String device) {
+    private @Nullable RunRefusal applyRun(
+            @Nullable Mailbox mailbox, byte[] array, int position, int runIndex, String device) {
         if (mailbox == null) {
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             return state.reservations.containsKey(mailboxId)
@@ -77,8 +78,8 @@ final class AppendApplier {
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
         if (reason == null && LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE) <= previousSequence) {
-return new RunRefusal(runIndex, Reason.REPEATED, previousSequence, null);
-}
+            return new RunRefusal(runIndex, Reason.REPEATED, previousSequence, null);
+        }
         return reason == null ? null : new RunRefusal(runIndex, reason, mailbox.getSelectedSequence(), null);
     }
 

@@ -1,14 +1,14 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.runtime.Principal;
-import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the channels of a mailbox. */

@@ -38,10 +38,10 @@ public sealed interface Command {
     /** {@code device} is the name of the sending device's token, which must own the channels, or empty for other roles. */
     @Tag(2)
     record AppendRuns(Slice runs, String device) implements Command {
-public AppendRuns(Slice runs) {
-this(runs, "");
-}
-}
+        public AppendRuns(Slice runs) {
+            this(runs, "");
+        }
+    }
 
     @Tag(3)
     record InstallMailboxes(DataRequest.Install request) implements Command {}
@@ -52,14 +52,14 @@ this(runs, "");
     /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
     @Tag(5)
     record Sweep(int bucket, boolean keepsNumbering) implements Command {
-public Sweep(int bucket) {
-this(bucket, true);
-}
-}
+        public Sweep(int bucket) {
+            this(bucket, true);
+        }
+    }
 
-/** Precedes all requests after a forced recovery. {@code count} is the shard's number of recoveries. */
-@Tag(110)
-record RecordRecovery(int count) implements Command {}
+    /** Precedes all requests after a forced recovery. {@code count} is the shard's number of recoveries. */
+    @Tag(110)
+    record RecordRecovery(int count) implements Command {}
 
     /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
     @Tag(40)

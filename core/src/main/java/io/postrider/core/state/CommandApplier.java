@@ -78,7 +78,7 @@ public final class CommandApplier {
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket(), sweep.keepsNumbering());
-case Command.RecordRecovery recovery -> recordRecovery(recovery.count());
+            case Command.RecordRecovery recovery -> recordRecovery(recovery.count());
             case Command.ForgetDeletion forget -> {
                 state.deletions.remove(forget.mailboxId());
                 state.deletionNotices.remove(forget.mailboxId());

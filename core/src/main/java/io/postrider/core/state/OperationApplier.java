@@ -1,15 +1,11 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.PendingMove;
-import io.postrider.core.mailbox.Subscription;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -105,8 +101,6 @@ final class OperationApplier {
         return group == null ? Failures.describeMissingGroup(mailbox, name) : update.apply(group);
     }
 
-
-
     private @Nullable OperationResult queueMove(Mailbox mailbox, PendingMove move) {
         if (mailbox.moves.size() >= MAX_PENDING_MOVES) {
             return new Failure(
@@ -137,7 +131,4 @@ final class OperationApplier {
         }
         return delete.awaitResult() ? null : OperationResult.COMPLETED;
     }
-
-
-
 }

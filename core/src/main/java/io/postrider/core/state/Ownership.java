@@ -1,8 +1,8 @@
 package io.postrider.core.state;
 
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,9 @@ public final class Ownership {
 
     /** Refuses to share one generation between two owners, because each would suppress the other's messages. */
     public static @Nullable Failure checkInstance(SenderIdentity current, SenderIdentity requested) {
-        return current.generation() != requested.generation() || current.owner().isEmpty() || current.owner().equals(requested.owner())
+        return current.generation() != requested.generation()
+                        || current.owner().isEmpty()
+                        || current.owner().equals(requested.owner())
                 ? null
                 : createRefusal("sender", current.name(), current.owner(), requested.owner());
     }
@@ -30,6 +32,7 @@ public final class Ownership {
     }
 
     static Failure createRefusal(String kind, String name, String owner, String caller) {
-        return new Failure(ErrorCode.UNAUTHORIZED, kind + " '" + name + "' belongs to '" + owner + "', not to '" + caller + "'");
+        return new Failure(
+                ErrorCode.UNAUTHORIZED, kind + " '" + name + "' belongs to '" + owner + "', not to '" + caller + "'");
     }
 }

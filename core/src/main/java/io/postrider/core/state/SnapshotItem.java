@@ -21,7 +21,8 @@ sealed interface SnapshotItem {
             List<Long> lastInstalledIds,
             List<DirectoryRequest.NamedLocation> deletions,
             List<ChannelClosure> closures,
-            long clockMs, int recoveryCount)
+            long clockMs,
+            int recoveryCount)
             implements SnapshotItem {}
 
     /** Starts a served mailbox, or the copy of a reservation or departure if the respective component is present. */

@@ -60,7 +60,7 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
         state.clockMs = shard.clockMs();
         state.limits = shard.limits();
         state.recoveryCount = shard.recoveryCount();
-state.lastReservationId = shard.lastReservationId();
+        state.lastReservationId = shard.lastReservationId();
         Arrays.setAll(state.lastInstalledIds, shard.lastInstalledIds()::get);
         shard.deletions()
                 .forEach(deletion -> state.deletions.put(deletion.location().mailboxId(), deletion));

@@ -55,7 +55,8 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 Arrays.stream(state.lastInstalledIds).boxed().toList(),
                 List.copyOf(state.deletions.values()),
                 List.copyOf(state.closures),
-                state.clockMs, state.recoveryCount));
+                state.clockMs,
+                state.recoveryCount));
         state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
         state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null));
         state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId()));

@@ -1,14 +1,14 @@
 package io.postrider.core.state;
 
-import java.util.function.Function;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.core.mailbox.ImmutableLists;
-import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.function.Function;
 
 /** Opens, advances and deletes the subscriptions of a mailbox. */
 final class SubscriptionApplier {
@@ -18,13 +18,22 @@ final class SubscriptionApplier {
         if (mailbox.findSubscription(open.name()) == null) {
             long endOffset = mailbox.inbox.getNextOffset();
             long cursor = open.temporary() || hasDurableSubscription(mailbox) ? endOffset : mailbox.getStartOffset();
-            mailbox.subscriptions = ImmutableLists.append(mailbox.subscriptions, new Subscription(open.name(), cursor, open.temporary(), 0, open.owner(), open.owner().isEmpty() ? 0 : endOffset));
+            mailbox.subscriptions = ImmutableLists.append(
+                    mailbox.subscriptions,
+                    new Subscription(
+                            open.name(),
+                            cursor,
+                            open.temporary(),
+                            0,
+                            open.owner(),
+                            open.owner().isEmpty() ? 0 : endOffset));
         }
         return updateSubscription(mailbox, open.name(), open.owner(), subscription -> {
             if (subscription.owner().isEmpty()) {
                 replaceSubscription(mailbox, subscription.withOwner(open.owner()));
             }
-            return new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(subscription.cursor()), Slice.EMPTY);
+            return new OperationResult.Messages(
+                    mailbox.readerOffsets.toReaderOffset(subscription.cursor()), Slice.EMPTY);
         });
     }
 
@@ -32,9 +41,13 @@ final class SubscriptionApplier {
         return updateSubscription(mailbox, acknowledge.name(), acknowledge.owner(), subscription -> {
             long lastOffset = mailbox.readerOffsets.toReaderOffset(mailbox.inbox.getNextOffset()) - 1;
             if (acknowledge.offset() > lastOffset) {
-                return new Failure(ErrorCode.INVALID_ARGUMENT, "offset " + acknowledge.offset() + " is beyond the last offset " + lastOffset + " of '" + mailbox.name + "'");
+                return new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "offset " + acknowledge.offset() + " is beyond the last offset " + lastOffset + " of '"
+                                + mailbox.name + "'");
             }
-            long cursor = Math.max(subscription.cursor(), mailbox.readerOffsets.toInboxOffset(acknowledge.offset() + 1));
+            long cursor =
+                    Math.max(subscription.cursor(), mailbox.readerOffsets.toInboxOffset(acknowledge.offset() + 1));
             replaceSubscription(mailbox, subscription.withCursor(cursor, 0));
             return OperationResult.COMPLETED;
         });
@@ -46,16 +59,19 @@ final class SubscriptionApplier {
         }
         return updateSubscription(mailbox, delete.name(), delete.owner(), subscription -> {
             // Messages that were retained before the subscription existed are not its to discard.
-            boolean hasOlderMessages = mailbox.inbox.findMessage(mailbox.getStartOffset()) < subscription.openedAtOffset();
+            boolean hasOlderMessages =
+                    mailbox.inbox.findMessage(mailbox.getStartOffset()) < subscription.openedAtOffset();
             mailbox.subscriptions = ImmutableLists.remove(mailbox.subscriptions, subscription);
-            if (subscription.endsRetention() || !(subscription.temporary() || hasOlderMessages || hasDurableSubscription(mailbox))) {
+            if (subscription.endsRetention()
+                    || !(subscription.temporary() || hasOlderMessages || hasDurableSubscription(mailbox))) {
                 mailbox.retainedOffset = mailbox.inbox.getNextOffset();
             }
             return OperationResult.COMPLETED;
         });
     }
 
-    private static OperationResult updateSubscription(Mailbox mailbox, String name, String caller, Function<Subscription, OperationResult> update) {
+    private static OperationResult updateSubscription(
+            Mailbox mailbox, String name, String caller, Function<Subscription, OperationResult> update) {
         Subscription subscription = mailbox.findSubscription(name);
         if (subscription == null) {
             return Failures.describeMissingSubscription(mailbox, name);
@@ -65,7 +81,9 @@ final class SubscriptionApplier {
     }
 
     private static void replaceSubscription(Mailbox mailbox, Subscription updated) {
-        mailbox.subscriptions = mailbox.subscriptions.stream().map(other -> other.name().equals(updated.name()) ? updated : other).toList();
+        mailbox.subscriptions = mailbox.subscriptions.stream()
+                .map(other -> other.name().equals(updated.name()) ? updated : other)
+                .toList();
         if (!updated.temporary() && !updated.endsRetention()) {
             mailbox.retainedOffset = Math.max(mailbox.retainedOffset, updated.cursor());
         }

@@ -21,7 +21,8 @@ public final class Sweeper {
         Arrays.stream(state.copyMailboxIds())
                 .filter(mailboxId -> getBucket(mailboxId) == bucket)
                 .sorted()
-                .forEach(mailboxId -> sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId)), keepsNumbering));
+                .forEach(mailboxId ->
+                        sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId)), keepsNumbering));
         if (state.store.markSparsePages()) {
             state.getMailboxes().forEach(mailbox -> mailbox.inbox.compact());
         }

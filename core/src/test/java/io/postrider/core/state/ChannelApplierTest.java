@@ -1,22 +1,23 @@
 package io.postrider.core.state;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import io.postrider.protocol.rpc.DataResponse.RunRefusal;
-import io.postrider.protocol.rpc.DataResponse.Reason;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.rpc.DataResponse;
-import io.postrider.protocol.rpc.MessageRun;
-import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.core.mailbox.Mailbox;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.DataResponse.RunRefusal;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChannelApplierTest {
     private final ShardFixture shard = new ShardFixture(10);
@@ -36,7 +37,9 @@ class ChannelApplierTest {
     @Test
     void senderNamePassesToAnIssuedTokenButNotFromIt() {
         List<String> owners = List.of("operator", "device", "gateway", "gateway", "device", "other", "operator");
-        assertThat(IntStream.range(0, owners.size()).mapToObj(index -> openChannel(SenderIdentity.Kind.NAMED, index + 1, owners.get(index)) instanceof OperationResult.ChannelState))
+        assertThat(IntStream.range(0, owners.size())
+                        .mapToObj(index -> openChannel(SenderIdentity.Kind.NAMED, index + 1, owners.get(index))
+                                instanceof OperationResult.ChannelState))
                 .containsExactly(true, true, true, true, false, false, true);
     }
 
@@ -53,7 +56,9 @@ class ChannelApplierTest {
         reader.finish();
         for (ShardFixture replica : List.of(shard, restored)) {
             assertThat(replica.append(1, 5, 1)).extracting(RunRefusal::reason).containsExactly(Reason.UNKNOWN_CHANNEL);
-            assertThat(replica.execute(1, new Operation.OpenChannel(new SenderIdentity(SenderIdentity.Kind.NAMED, "device", 2, ""))))
+            assertThat(replica.execute(
+                            1,
+                            new Operation.OpenChannel(new SenderIdentity(SenderIdentity.Kind.NAMED, "device", 2, ""))))
                     .isEqualTo(new OperationResult.ChannelState(2, 2, expectedSequence));
         }
     }
@@ -73,6 +78,7 @@ class ChannelApplierTest {
     private List<Reason> appendMessage(int channelId, String device) {
         byte[] run = new byte[MessageRun.HEADER_BYTES + Integer.BYTES];
         MessageRun.putHeader(run, 0, 1, 1, channelId, 1);
-        return ((DataResponse.Appended) shard.apply(new Command.AppendRuns(Slice.of(run), device))).refusals().stream().map(RunRefusal::reason).toList();
+        return ((DataResponse.Appended) shard.apply(new Command.AppendRuns(Slice.of(run), device)))
+                .refusals().stream().map(RunRefusal::reason).toList();
     }
 }

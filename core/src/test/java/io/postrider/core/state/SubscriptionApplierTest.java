@@ -1,13 +1,14 @@
 package io.postrider.core.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
 import java.util.stream.LongStream;
-import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.core.mailbox.Mailbox;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SubscriptionApplierTest {
     private final ShardFixture shard = new ShardFixture(10);
@@ -65,8 +66,12 @@ class SubscriptionApplierTest {
         shard.append(1, 3, 2);
         long lostOffset = mailbox.readerOffsets.toReaderOffset(9);
         shard.apply(new Command.RecordRecovery(2));
-        assertThat(LongStream.of(1, 9, lostOffset).map(mailbox.readerOffsets::toInboxOffset)).containsExactly(1L, 2L, 4L);
-        assertThat(LongStream.range(1, 6).map(mailbox.readerOffsets::toReaderOffset).map(mailbox.readerOffsets::toInboxOffset)).containsExactly(1L, 2L, 3L, 4L, 5L);
+        assertThat(LongStream.of(1, 9, lostOffset).map(mailbox.readerOffsets::toInboxOffset))
+                .containsExactly(1L, 2L, 4L);
+        assertThat(LongStream.range(1, 6)
+                        .map(mailbox.readerOffsets::toReaderOffset)
+                        .map(mailbox.readerOffsets::toInboxOffset))
+                .containsExactly(1L, 2L, 3L, 4L, 5L);
     }
 
     private OperationResult openSubscription(String owner) {

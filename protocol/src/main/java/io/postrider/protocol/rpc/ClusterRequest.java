@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +127,7 @@ public sealed interface ClusterRequest extends Request {
 
     /** From a relay to the destination. */
     @Tag(111)
-    record RelayedRequest(long callerId, Role role, Slice frame) implements ClusterRequest {}
+    record RelayedRequest(long callerId, Principal principal, Slice frame) implements ClusterRequest {}
 
     /** From the destination to the relay. */
     @Tag(112)

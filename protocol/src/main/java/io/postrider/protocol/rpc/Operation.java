@@ -26,10 +26,10 @@ public sealed interface Operation {
 
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {
-public CloseChannel(int channelId) {
-this(channelId, "");
-}
-}
+        public CloseChannel(int channelId) {
+            this(channelId, "");
+        }
+    }
 
     /** Returns the {@code ChannelState} of any generation of the sender, with zeros if there is none. */
     @Tag(3)
@@ -88,10 +88,10 @@ this(channelId, "");
      */
     @Tag(15)
     record OpenSubscription(String name, boolean temporary, String owner) implements Deduplicated {
-public OpenSubscription(String name, boolean temporary) {
-this(name, temporary, "");
-}
-}
+        public OpenSubscription(String name, boolean temporary) {
+            this(name, temporary, "");
+        }
+    }
 
     /**
      * Returns {@code Messages} from {@code fromOffset}, or from the cursor if that is higher. It is {@code Pending}
@@ -103,17 +103,17 @@ this(name, temporary, "");
     /** Cumulative and inclusive. */
     @Tag(17)
     record Acknowledge(String name, long offset, String owner) implements Operation {
-public Acknowledge(String name, long offset) {
-this(name, offset, "");
-}
-}
+        public Acknowledge(String name, long offset) {
+            this(name, offset, "");
+        }
+    }
 
     @Tag(18)
     record DeleteSubscription(String name, String owner) implements Deduplicated {
-public DeleteSubscription(String name) {
-this(name, "");
-}
-}
+        public DeleteSubscription(String name) {
+            this(name, "");
+        }
+    }
 
     /** Returns {@code DeadLetters}: a page with ids above {@code afterId}, which is empty after the last. */
     @Tag(19)

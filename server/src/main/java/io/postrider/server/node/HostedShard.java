@@ -13,7 +13,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.Replica;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -46,7 +46,7 @@ final class HostedShard implements StateMachine {
         return isLeader;
     }
 
-    void onRequest(Request request, Role role, Consumer<Response> responder) {
+    void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         if (!isLeader) {
             responder.accept(createRedirect());
             return;
@@ -73,7 +73,7 @@ final class HostedShard implements StateMachine {
             responder.accept(createDiskFullFailure(false));
             return;
         }
-        service.onRequest(request, role, response -> {
+        service.onRequest(request, principal, response -> {
             if (termResponders == openResponders) {
                 termResponders.remove(responder);
                 responder.accept(
@@ -107,7 +107,7 @@ final class HostedShard implements StateMachine {
     ShardReport readShardReport() {
         List<Response> responses = new ArrayList<>();
         if (isLeader && ShardIds.isDataShard(replica.getShardId())) {
-            service.onRequest(new DataRequest.GetReport(), Role.NODE, responses::add);
+            service.onRequest(new DataRequest.GetReport(), Principal.NODE, responses::add);
         }
         return !responses.isEmpty() && responses.getFirst() instanceof DataResponse.Reported reported
                 ? reported.report()

@@ -16,6 +16,7 @@ import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.function.Consumer;
 
@@ -49,7 +50,7 @@ final class RequestDispatcher implements Network.Receiver {
             when sender.getRole() == Role.NODE -> relay.forwardResponse(sender, response);
             case ClusterRequest.RelayedRequest relayed
             when sender.getRole() == Role.NODE -> dispatchRelayed(sender, relayed);
-            default -> dispatchFrame(frame, sender.getRole(), responder);
+            default -> dispatchFrame(frame, sender.getPrincipal(), responder);
         }
     }
 
@@ -62,28 +63,31 @@ final class RequestDispatcher implements Network.Receiver {
             return;
         }
         dispatchFrame(
-                frame, relayed.role(), new RequestRelay.RelayedResponder(sender, relayed.callerId(), frame.callId()));
+                frame,
+                relayed.principal(),
+                new RequestRelay.RelayedResponder(sender, relayed.callerId(), frame.callId()));
     }
 
-    private void dispatchFrame(RequestFrame frame, Role role, Consumer<Response> responder) {
+    private void dispatchFrame(RequestFrame frame, Principal principal, Consumer<Response> responder) {
         if (!(frame.request() instanceof ClusterRequest request)) {
-            dispatchToLeader(frame.shardId(), frame.request(), role, responder);
+            dispatchToLeader(frame.shardId(), frame.request(), principal, responder);
             return;
         }
-        Failure refusal = Refusals.checkRole(request, role, request.getRequiredRole());
+        Failure refusal = Refusals.checkRole(request, principal.role(), request.getRequiredRole());
         if (refusal == null) {
-            dispatchClusterRequest(frame.shardId(), request, role, responder);
+            dispatchClusterRequest(frame.shardId(), request, principal, responder);
         } else {
             responder.accept(refusal);
         }
     }
 
-    private void dispatchClusterRequest(int shardId, ClusterRequest request, Role role, Consumer<Response> responder) {
+    private void dispatchClusterRequest(
+            int shardId, ClusterRequest request, Principal principal, Consumer<Response> responder) {
         switch (request) {
             case ClusterRequest.GetControllers get
             when shardId != ShardIds.CATALOG ->
                 responder.accept(agent.getControllers().readCopy(get.knownVersion()));
-            case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, role, responder);
+            case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
 
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,
@@ -100,12 +104,12 @@ final class RequestDispatcher implements Network.Receiver {
             default ->
                 agent.submitRequest(
                         request,
-                        role,
+                        principal.role(),
                         response -> loop.getRouter().getLoop().execute(() -> responder.accept(response)));
         }
     }
 
-    private void dispatchToLeader(int shardId, Request request, Role role, Consumer<Response> responder) {
+    private void dispatchToLeader(int shardId, Request request, Principal principal, Consumer<Response> responder) {
         ShardSupervisor supervisor = loop.findSupervisor(shardId);
         if (supervisor == null) {
             responder.accept(createRedirect(shardId));
@@ -113,13 +117,13 @@ final class RequestDispatcher implements Network.Receiver {
         }
         if (request instanceof DataRequest) {
             agent.getTopology().schedulePrefetch();
-        } else if (role == Role.NODE
+        } else if (principal.role() == Role.NODE
                 && ShardIds.isDataShard(shardId)
                 && supervisor.getShard().isLeader()
                 && loop.getRouter().getRelay().relayRequest(request, responder)) {
             return;
         }
-        supervisor.getShard().onRequest(request, role, responder);
+        supervisor.getShard().onRequest(request, principal, responder);
     }
 
     private Response createRedirect(int shardId) {

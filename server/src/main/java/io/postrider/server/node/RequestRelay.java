@@ -55,7 +55,7 @@ final class RequestRelay {
         callersById.put(callerId, caller);
         sendRequest(
                 network.getPeer(destination, shardId),
-                new ClusterRequest.RelayedRequest(callerId, caller.getRole(), request.frame()));
+                new ClusterRequest.RelayedRequest(callerId, caller.getPrincipal(), request.frame()));
     }
 
     void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {

@@ -28,6 +28,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -179,7 +180,8 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
         switch (frame.request()) {
             case DataRequest request -> {
                 if (!closed) {
-                    leaders.get(frame.shardId() - ShardIds.FIRST_DATA_SHARD).onRequest(request, Role.NODE, responder);
+                    leaders.get(frame.shardId() - ShardIds.FIRST_DATA_SHARD)
+                            .onRequest(request, Principal.NODE, responder);
                 }
             }
             case DirectoryRequest.LookUp lookUp ->

@@ -1,12 +1,13 @@
 package io.postrider.simulator.check;
 
-import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,11 +98,18 @@ final class HandlingChecker extends Checker {
     public void onCommandCommitted(int shardId, long term, Command command) {
         retainedOffsets.keySet().removeIf(HandlingChecker::hasActiveGroup);
         retainedOffsets.replaceAll((mailbox, offset) -> mailbox.state.subscriptions.stream()
-                .filter(subscription -> !subscription.temporary() && subscription.cursor() > mailbox.subscriptionStarts.getOrDefault(subscription.name(), 0L))
+                .filter(subscription -> !subscription.temporary()
+                        && subscription.cursor() > mailbox.subscriptionStarts.getOrDefault(subscription.name(), 0L))
                 .mapToLong(Subscription::cursor)
                 .reduce(offset, Math::max));
         consumedMailboxes.clear();
-        if (command instanceof Command.ApplyOperation) {
+        if (command instanceof Command.ApplyOperation apply) {
+            if (apply.group().operation() instanceof Operation.DeleteSubscription delete) {
+                apply.group()
+                        .items()
+                        .forEach(item ->
+                                releaseBacklog(history.mailboxes.get(item.mailboxId()), shardId, delete.name()));
+            }
             history.mailboxes.values().stream()
                     .filter(HandlingChecker::hasActiveGroup)
                     .forEach(consumedMailboxes::add);
@@ -108,6 +117,26 @@ final class HandlingChecker extends Checker {
                 && failure.message().startsWith("the group cannot have")
                 && cluster.getCoverage().getCount(SimulatedNode.HEAP_USAGE_CHANGE) > 0) {
             countTimerRefusal(failure.run());
+        }
+    }
+
+    /** Deleting the only subscription releases the retained messages if none is older than it. */
+    private void releaseBacklog(@Nullable MailboxHistory mailbox, int shardId, String name) {
+        Long offset = retainedOffsets.get(mailbox);
+        if (mailbox == null
+                || offset == null
+                || mailbox.shardId != shardId
+                || mailbox.phase != MailboxHistory.Phase.SERVED) {
+            return;
+        }
+        List<Subscription> durable = mailbox.state.subscriptions.stream()
+                .filter(subscription -> !subscription.temporary())
+                .toList();
+        if (durable.size() == 1
+                && durable.getFirst().name().equals(name)
+                && LongStream.range(offset, durable.getFirst().openedAtOffset())
+                        .allMatch(older -> mailbox.events.get((int) older).message() == null)) {
+            retainedOffsets.remove(mailbox);
         }
     }
 

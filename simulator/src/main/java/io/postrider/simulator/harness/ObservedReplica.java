@@ -5,7 +5,7 @@ import io.postrider.core.log.ShardService;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.simulator.environment.SimulatedProcess;
@@ -89,9 +89,9 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-    public void onRequest(Request request, Role role, Consumer<Response> responder) {
+    public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         requireContract(leaderTerm != 0, "a request reached a replica that does not lead");
-        service.onRequest(request, role, responder);
+        service.onRequest(request, principal, responder);
     }
 
     @Override

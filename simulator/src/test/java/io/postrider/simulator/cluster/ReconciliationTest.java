@@ -1,17 +1,12 @@
 package io.postrider.simulator.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.sending.SenderSession;
-import io.postrider.protocol.sending.SendChannel;
-import io.postrider.protocol.client.Message;
-import io.postrider.protocol.client.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Handler;
@@ -20,14 +15,18 @@ import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,10 +74,12 @@ class ReconciliationTest {
     void readerAheadOfARecoveredMailboxSkipsNoLaterMessage() {
         Subscription reader = fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
         List<Message> lostMessages = new ArrayList<>();
-        loseChanges(() -> {
-            sendMessages(10);
-            lostMessages.addAll(fixture.await(reader.poll(60_000)));
-        }, sourceShardId);
+        loseChanges(
+                () -> {
+                    sendMessages(10);
+                    lostMessages.addAll(fixture.await(reader.poll(60_000)));
+                },
+                sourceShardId);
         sendMessages(15);
         assertThat(lostMessages).hasSize(10);
         long lostOffset = lostMessages.getLast().offset();
@@ -88,19 +90,20 @@ class ReconciliationTest {
 
     private void sendMessages(int count) {
         CompletableFuture<Void> saved = new CompletableFuture<>();
-        SendChannel channel = SenderSession.createUnnamed(fixture.getClient().router(), "").openChannel(NAME, new ClusterAccess.ChannelListener() {
-            @Override
-            public void onAcknowledged(long sequence) {
-                if (sequence == count) {
-                    saved.complete(null);
-                }
-            }
+        SendChannel channel = SenderSession.createUnnamed(fixture.getClient().router(), "")
+                .openChannel(NAME, new ClusterAccess.ChannelListener() {
+                    @Override
+                    public void onAcknowledged(long sequence) {
+                        if (sequence == count) {
+                            saved.complete(null);
+                        }
+                    }
 
-            @Override
-            public void onFailed(Failure failure, boolean inDoubt) {
-                throw new AssertionError(failure);
-            }
-        });
+                    @Override
+                    public void onFailed(Failure failure, boolean inDoubt) {
+                        throw new AssertionError(failure);
+                    }
+                });
         IntStream.range(0, count).forEach(index -> channel.send(Values.encode(index)));
         fixture.await(saved);
     }

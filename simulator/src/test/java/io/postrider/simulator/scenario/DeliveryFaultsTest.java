@@ -93,7 +93,9 @@ class DeliveryFaultsTest {
         SendStream idle = sender.getStream(MAILBOX);
         scenario.sendMessages(idle, 2);
         scenario.scheduler.runFor(2L * IDLE_CHANNEL_SWEEPS * SWEEP_PERIOD_MS);
-        assertThat(mailbox.state.channels.asList()).singleElement().matches(channel -> channel.isExpired() && channel.getLastSequence() == 2);
+        assertThat(mailbox.state.channels.asList())
+                .singleElement()
+                .matches(channel -> channel.isExpired() && channel.getLastSequence() == 2);
 
         List.copyOf(oldRequests).forEach(Runnable::run);
         scenario.sendMessages(idle, 1);
