@@ -39,8 +39,8 @@ declare function describeMailbox(name: string, options?: CallOptions): MailboxDe
 
 /**
  * Checks handler code and gives it a name.
- * Functions are shipped as source, so a free variable is refused. Other members are frozen constants and helpers,
- * reached through `this`. The definition may also be the source text of an object.
+ * Handlers may use the definition's other members through `this`, imports, and the script's top-level constants, functions
+ * and classes. All are shipped with the group and are read-only. The definition may also be the source text of an object.
  * @example defineGroup('counter', { createBriefcase: () => ({ count: 0 }), onMessage(message, ctx) { ctx.briefcase.count++; } })
  */
 declare function defineGroup(name: string, definition: (GroupDefinition & ThisType<any>) | string): Group;
@@ -162,6 +162,16 @@ declare function planMoves(selector: Selector, options?: { maxMoves?: number } &
 // #endregion
 // #region Utilities
 
+/**
+ * Creates a mailbox that runs its groups without a cluster, with a virtual clock.
+ * Every run is committed and its briefcase is loaded again. The clock starts at `nowMs`, by default 0.
+ * @example createTestMailbox('rig/17', { groups: limits, params: { maxCelsius: 85 } }).send({ celsius: 91 })
+ */
+declare function createTestMailbox(
+  name: string,
+  options?: { groups?: Groups; site?: string; machine?: string; nowMs?: number } & GroupOptions,
+): TestMailbox;
+
 /** Writes test cases as a JUnit XML file. */
 declare function writeJUnitReport(path: string, cases: Iterable<TestCase>): void;
 
@@ -275,6 +285,33 @@ interface GroupDefinition {
 }
 
 /** The `ctx` argument of handlers. Effects commit with the run; one that cannot be delivered becomes a dead letter. */
+/** A failed run is rolled back and throws GROUP_SUSPENDED, unless its group has `onError: 'deadLetter'`. */
+interface TestMailbox {
+  /** Runs `onMessage` of every group. The default sender is 'test'. */
+  send(body: unknown, options?: { sender?: string }): void;
+  /** Advances the clock, and runs each timer at its due time. */
+  advanceTime(durationMs: number): void;
+  getNowMs(): number;
+  getBriefcase(group: string | Group): any;
+  /** Returns the effects since the previous call. They are recorded, not applied. */
+  takeEffects(): TestEffect[];
+  /** Changes `ctx.location` and runs `onArrival`. */
+  move(target?: { site?: string; machine?: string }): void;
+  /** Runs `onFailover`. */
+  failOver(): void;
+  attachGroup(groups: Groups, options?: GroupOptions): void;
+  replaceGroup(group: Group, options?: GroupOptions): void;
+  /** Runs `onDetach` and returns the final briefcase. */
+  detachGroup(group: string | Group): any;
+}
+type TestEffect =
+  | { type: 'send'; mailbox: string; body: any }
+  | { type: 'log'; text: string }
+  | ({ type: 'moveMailbox'; mailbox: string } & Target)
+  | { type: 'createMailbox' | 'attachGroup'; mailbox: string; groups: string[] }
+  | { type: 'detachGroup'; mailbox: string; group: string }
+  | { type: 'deleteMailbox'; mailbox: string }
+  | { type: 'deadLetter'; group: string; error: string };
 interface HandlerContext {
   briefcase: any;
   readonly params: any;

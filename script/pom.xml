@@ -30,23 +30,6 @@
       <artifactId>javet</artifactId>
       <version>${javet.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.graalvm.polyglot</groupId>
-      <artifactId>polyglot</artifactId>
-      <version>${graal.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.graalvm.polyglot</groupId>
-      <artifactId>js-community</artifactId>
-      <version>${graal.version}</version>
-      <type>pom</type>
-    </dependency>
-    <!-- The codec and the workers call GraalJS's runtime classes; see journal/script-engine.md. -->
-    <dependency>
-      <groupId>org.graalvm.js</groupId>
-      <artifactId>js-language</artifactId>
-      <version>${graal.version}</version>
-    </dependency>
     <!-- Only its JavaScript parser is used, which needs only Guava; see journal/handler-modules.md. -->
     <dependency>
       <groupId>com.google.javascript</groupId>

@@ -18,6 +18,6 @@ for (const [line, group] of Object.entries(groupsByLine)) {
 assertEqual(listNodes().map((node) => node.state), ['up', 'up', 'up']);
 deleteMailbox('runaway/*', { force: true });
 
-const maxCelsius = 85;
+var maxCelsius = 85;
 assertThrows(() => defineGroup('free', { onMessage: () => maxCelsius }), 'INVALID_ARGUMENT', /(?=.*maxCelsius)(?=.*:22\b)/s);
 assertThrows(() => defineGroup('syntax', '{\n onMessage( { } '), 'INVALID_ARGUMENT', /syntax/);

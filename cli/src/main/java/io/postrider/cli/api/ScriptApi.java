@@ -1,5 +1,6 @@
 package io.postrider.cli.api;
 
+import io.postrider.cli.harness.TestMailboxFunctions;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
@@ -23,14 +24,17 @@ public final class ScriptApi {
             throws IOException, InterruptedException {
         connection.startConnecting();
         try (connection;
-                ControlRuntime runtime = new ControlRuntime(connection, connection.getOutput())) {
+                ControlRuntime runtime = new ControlRuntime(connection, connection.getOutput());
+                TestMailboxFunctions testMailboxes = new TestMailboxFunctions(connection::getLimits)) {
             Namespace globals = runtime.getGlobals();
             SenderFunctions.defineFunctions(globals);
             SubscriptionFunctions.defineFunctions(globals);
             MailboxFunctions.defineFunctions(globals);
             GroupFunctions.defineFunctions(globals);
             UtilityFunctions.defineFunctions(globals);
+            testMailboxes.defineFunctions(globals);
             globals.getObject().putMember("args", runtime.getValues().convertTree(arguments));
+            runtime.getModules().declareScriptGlobals(globals.getObject().getMemberKeys());
             try {
                 program.run(runtime);
                 return ExitCode.OK;

@@ -82,7 +82,8 @@ final class Evaluator {
                 .filter(candidate -> findSyntaxError(candidate.code()) == null)
                 .findFirst()
                 .orElse(new Interpretation(input, false, null));
-        Value result = runtime.getContext().eval(createSource(interpretation.code()));
+        Value result =
+                runtime.getContext().eval(createSource(runtime.getModules().adaptConsoleInput(interpretation.code())));
         if (!interpretation.isAsync()) {
             runtime.runTimers();
             return result;

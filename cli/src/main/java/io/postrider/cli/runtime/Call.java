@@ -4,7 +4,6 @@ import io.postrider.cli.io.ProgressBar;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.Selector;
-import io.postrider.script.js.ScriptBridge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,16 @@
 package io.postrider.cli.runtime;
 
+import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.NewExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ObjectLiteralExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
 import io.postrider.cli.io.TextFiles;
+import io.postrider.cli.module.ModuleFileSystem;
+import io.postrider.cli.module.ModuleLoader;
 import io.postrider.client.PostriderClient;
-import io.postrider.script.js.ModuleErrors;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,24 +29,27 @@ public final class ControlRuntime implements AutoCloseable {
     private final ClusterConnection connection;
     private final Output output;
     private final Context context;
+    private final ModuleLoader modules = new ModuleLoader();
     private final ScriptValues values;
     private final Namespace globals;
     private final TimerQueue timers = new TimerQueue();
     private @Nullable Value formatter;
-    private @Nullable Path moduleFile;
 
     public ControlRuntime(ClusterConnection connection, Output output) {
         this.connection = connection;
         this.output = output;
         context = Context.newBuilder("js")
-                .allowIO(IOAccess.newBuilder().allowHostFileAccess(true).build())
+                .allowIO(IOAccess.newBuilder()
+                        .fileSystem(new ModuleFileSystem(modules))
+                        .build())
                 .allowExperimentalOptions(true)
                 .option("engine.WarnInterpreterOnly", "false")
                 .option("js.performance", "true")
                 .option("js.text-encoding", "true")
                 .option("js.unhandled-rejections", "throw")
                 .build();
-        values = new ScriptValues(context, connection.getLimits());
+        modules.attachContext(context);
+        values = new ScriptValues(context, modules, connection.getLimits());
         globals = new Namespace(this, context.eval("js", "globalThis"));
         timers.defineFunctions(globals);
         defineConsole();
@@ -52,6 +61,10 @@ public final class ControlRuntime implements AutoCloseable {
 
     public ScriptValues getValues() {
         return values;
+    }
+
+    public ModuleLoader getModules() {
+        return modules;
     }
 
     public Namespace getGlobals() {
@@ -69,11 +82,10 @@ public final class ControlRuntime implements AutoCloseable {
     /** Runs an ES module and then its timers. */
     public void runModule(Path file) throws InterruptedException {
         Source source = Source.newBuilder("js", file.toAbsolutePath().toFile())
-                .content(TextFiles.readText(file))
+                .content(modules.readEntryModule(file))
                 .name(file.toString())
                 .mimeType("application/javascript+module")
                 .buildLiteral();
-        moduleFile = file;
         Value result = context.eval(source);
         if (result.canInvokeMember("then")) {
             awaitPromise(result);
@@ -117,11 +129,13 @@ public final class ControlRuntime implements AutoCloseable {
                 return text + "\n    at " + location.getSource().getName() + ":" + location.getStartLine();
             }
         }
-        String location = moduleFile == null ? null : ModuleErrors.findThrowLocation(context, moduleFile);
+        // GraalJS passes a module's thrown value through a promise, after which only an Error object has a location.
+        List<String> locations =
+                thrown == null ? List.of() : modules.listThrowLocations(operand -> canEvaluateTo(operand, thrown));
         return text + "\n    "
-                + (location != null
-                        ? "at " + location
-                        : "(in asynchronous code, only an Error object records its file and line)");
+                + (locations.isEmpty()
+                        ? "(only an Error object records its file and line)"
+                        : "at " + String.join(" or ", locations));
     }
 
     @Override
@@ -132,6 +146,21 @@ public final class ControlRuntime implements AutoCloseable {
     static Value evaluateResource(Context context, String name) {
         String text = TextFiles.readResource("runtime/" + name);
         return context.eval(Source.newBuilder("js", text, "<postrider>").buildLiteral());
+    }
+
+    private static boolean canEvaluateTo(ParseTree expression, Value value) {
+        return switch (expression) {
+            case NewExpressionTree creation ->
+                value.hasMembers()
+                        && !(creation.operand instanceof IdentifierExpressionTree type
+                                && type.identifierToken.toString().endsWith("Error"));
+            case ObjectLiteralExpressionTree _ -> value.hasMembers();
+            case LiteralExpressionTree literal -> {
+                String text = literal.literalToken.toString();
+                yield text.contains("\\") || text.contains(value.toString());
+            }
+            default -> true;
+        };
     }
 
     private void defineConsole() {

@@ -1,5 +1,8 @@
 package io.postrider.cli.runtime;
 
+import io.postrider.cli.definition.DefinitionCompiler;
+import io.postrider.cli.module.ModuleLoader;
+import io.postrider.cli.value.ScriptCodec;
 import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.EncodedValue;
@@ -9,7 +12,6 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.Values;
-import io.postrider.script.js.ScriptBridge;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.server.view.Trees;
 import java.io.UncheckedIOException;
@@ -26,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates native JavaScript values, so that scripts never see a host object. */
 public final class ScriptValues {
+    private final ScriptCodec codec;
     private final ScriptBridge bridge;
     private final Value support;
     private final Value undefined;
 
-    ScriptValues(Context context, Limits limits) {
-        bridge = new ScriptBridge(context, limits);
+    ScriptValues(Context context, ModuleLoader modules, Limits limits) {
+        codec = new ScriptCodec(context, limits);
         support = ControlRuntime.evaluateResource(context, "support.js");
+        bridge = new ScriptBridge(codec, support, () -> new DefinitionCompiler(context, modules, limits));
         undefined = context.eval("js", "undefined");
     }
 
@@ -46,7 +50,7 @@ public final class ScriptValues {
 
     /** Converts what {@link Trees} can encode. A {@link Value} is returned as it is. */
     public Value convertTree(@Nullable Object tree) {
-        return tree instanceof Value value ? value : bridge.decode(Trees.encodeTree(tree));
+        return tree instanceof Value value ? value : codec.decode(Trees.encodeTree(tree));
     }
 
     /** Converts briefcases one by one, so that each may have the full nesting depth. */
@@ -57,7 +61,7 @@ public final class ScriptValues {
             briefcases.add(briefcase instanceof EncodedValue encoded ? encoded.bytes() : Slice.of(Values.encode(null)));
         }
         return support.invokeMember(
-                "createObject", convertTree(briefcasesByMailbox.keySet()), bridge.decodeAll(briefcases));
+                "createObject", convertTree(briefcasesByMailbox.keySet()), codec.decodeAll(briefcases));
     }
 
     /** Adds a non-enumerable member, unless the object has a member of that name. */

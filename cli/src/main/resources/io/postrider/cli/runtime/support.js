@@ -17,6 +17,22 @@
     }
   },
 
+  // The origin is not enumerable, so params that hold a group stay equal when its lines shift.
+  createGroup: (name, source, handlerMask, origin) =>
+    Object.freeze(Object.defineProperty({ name, source, handlerMask }, 'origin', { value: origin })),
+
+  // Replaces the source text of each group by an index, so that it is not encoded once per mailbox.
+  extractSources(groups) {
+    const sources = [];
+    function replaceSources(entry, depth) {
+      if (Array.isArray(entry) && depth < 2) return entry.map((element) => replaceSources(element, depth + 1));
+      if (entry?.group !== undefined && depth < 2) return { ...entry, group: replaceSources(entry.group, 2) };
+      if (typeof entry?.source !== 'string') return entry;
+      return { ...entry, source: String(sources.push([entry.source, String(entry.origin ?? '')]) - 1) };
+    }
+    return { entries: replaceSources(groups, 0), sources };
+  },
+
   defineHiddenMember(object, name, value) {
     if (!Object.hasOwn(object, name)) Object.defineProperty(object, name, { value });
   },

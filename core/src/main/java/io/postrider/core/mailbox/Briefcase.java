@@ -28,7 +28,7 @@ public final class Briefcase {
         return value.length;
     }
 
-    void apply(BriefcaseChange change) {
+    public void apply(BriefcaseChange change) {
         switch (change) {
             case Whole whole -> setValue(whole.value());
             case Patch patch -> applyPatch(patch);

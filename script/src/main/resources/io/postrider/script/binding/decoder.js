@@ -194,8 +194,7 @@ export class Decoder extends ByteReader {
 
   readBigInt() {
     const digits = Array.from(this.readBytes(), (byte) => byte.toString(16).padStart(2, '0'));
-    if (digits.length === 0) throw new TypeError('invalid BigInt of 0 bytes');
-    return BigInt.asIntN(8 * digits.length, BigInt(`0x${digits.join('')}`));
+    return BigInt.asIntN(8 * digits.length, BigInt(`0x0${digits.join('')}`));
   }
 
   readBinaryType() {

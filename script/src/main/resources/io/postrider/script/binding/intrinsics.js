@@ -162,7 +162,7 @@ export function restrictGlobals() {
     functionSamples,
     iterators,
     allowShadowing(Object.prototype, Object.getOwnPropertyNames(Object.prototype)),
-    allowShadowing(Function.prototype, ['constructor', 'toString']),
+    allowShadowing(Function.prototype, ['constructor', 'toString', 'bind']),
     allowShadowing(Array.prototype, ['toString']),
     ERROR_TYPES.map((type) => allowShadowing(type.prototype, ['constructor', 'name', 'message', 'toString'])),
   ]);

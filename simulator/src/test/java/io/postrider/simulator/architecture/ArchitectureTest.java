@@ -46,6 +46,15 @@ class ArchitectureTest {
     }
 
     @Test
+    void noClassUsesTheInternalsOfAScriptEngine() {
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("com.oracle.truffle..", "com.oracle.js..", "org.graalvm.polyglot.impl..")
+                .check(CLASSES);
+    }
+
+    @Test
     void protocolLogicUsesNoThread() {
         forbidAccess(
                 "java\\.lang\\.Thread\\..*",

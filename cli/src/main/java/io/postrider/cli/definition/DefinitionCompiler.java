@@ -1,0 +1,135 @@
+package io.postrider.cli.definition;
+
+import io.postrider.cli.io.TextFiles;
+import io.postrider.cli.module.Bundle;
+import io.postrider.cli.module.MappedText;
+import io.postrider.cli.module.ModuleLoader;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import io.postrider.script.definition.DefinitionChecker;
+import io.postrider.script.definition.SourceMap;
+import io.postrider.script.worker.LimitExceededException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.graalvm.polyglot.Context;
+import org.graalvm.polyglot.PolyglotException;
+import org.graalvm.polyglot.Source;
+import org.graalvm.polyglot.SourceSection;
+import org.graalvm.polyglot.Value;
+
+/**
+ * Checks a script's groups and controllers, which are objects or source text, and returns the code that nodes run.
+ * Invalid input causes an {@link IllegalArgumentException}.
+ */
+public final class DefinitionCompiler {
+    private static final String FILE_NAME = "definition";
+
+    private final Context context;
+    private final ModuleLoader loader;
+    private final Limits limits;
+    private final Inspector inspector;
+    private final FunctionReader functions;
+
+    private record Definition(String text, String origin, List<String> entryPoints) {}
+
+    public DefinitionCompiler(Context context, ModuleLoader loader, Limits limits) {
+        this.context = context;
+        this.loader = loader;
+        this.limits = limits;
+        inspector = new Inspector(context.eval(
+                Source.newBuilder("js", TextFiles.readResource("definition/inspection.js"), SourceMap.RUNTIME_FILE)
+                        .buildLiteral()));
+        functions = new FunctionReader(context, inspector, loader);
+    }
+
+    public GroupCode compileGroup(String name, Value definition) {
+        Definition group = compileDefinition(
+                DefinitionKind.GROUP, SourceMap.ofGroup(name, "").subject(), definition);
+        int handlerMask = group.entryPoints.contains("createBriefcase") ? Handler.ATTACH.getMask() : 0;
+        for (Handler handler : Handler.values()) {
+            handlerMask |= group.entryPoints.contains(handler.getFunctionName()) ? handler.getMask() : 0;
+        }
+        return new GroupCode(
+                GroupCode.Language.JAVASCRIPT,
+                group.text.getBytes(StandardCharsets.UTF_8),
+                "",
+                handlerMask,
+                group.origin);
+    }
+
+    public String compileController(Value definition) {
+        return compileDefinition(DefinitionKind.CONTROLLER, "controller", definition).text;
+    }
+
+    private Definition compileDefinition(DefinitionKind kind, String subject, Value definition) {
+        if (definition.isString()) {
+            String text = DefinitionChecker.normalizeText(definition.asString());
+            SourceMap sourceMap = new SourceMap(subject, "");
+            DefinitionChecker.checkSource(text, sourceMap);
+            return new Definition(text, "", checkMembers(kind, sourceMap, evaluateText(text, sourceMap)));
+        }
+        if (!List.of("Object", "instance", "namespace").contains(inspector.getType(definition))) {
+            throw new IllegalArgumentException(subject + ": definition is "
+                    + inspector.getText("describeValue", definition) + "; expected an object or source text");
+        }
+        MappedText literal;
+        try {
+            literal = new DefinitionPrinter(inspector, functions, limits, subject).printDefinition(definition);
+        } catch (LimitExceededException exception) {
+            throw exception;
+        } catch (IllegalArgumentException _) {
+            return compileBundle(kind, subject, definition);
+        }
+        return new Definition(
+                literal.getText(), literal.getOrigin(), checkMembers(kind, new SourceMap(subject, ""), definition));
+    }
+
+    private Definition compileBundle(DefinitionKind kind, String subject, Value definition) {
+        BundlePrinter printer = new BundlePrinter(inspector, functions, limits, subject, loader);
+        MappedText modules = printer.printDefinition(definition);
+        SourceMap sourceMap = new SourceMap(subject, modules.getOrigin());
+        List<String> entryPoints = checkMembers(kind, sourceMap, definition);
+        printer.checkEquivalence(evaluateText(modules.getText(), sourceMap));
+        return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
+    }
+
+    /** Returns the entry points of {@code definition}. */
+    private List<String> checkMembers(DefinitionKind kind, SourceMap sourceMap, Value definition) {
+        List<String> entryPoints = kind.listEntryPoints(definition);
+        for (String key : Stream.concat(inspector.listKeys(definition).stream(), entryPoints.stream())
+                .toList()) {
+            Value member = inspector.getValue("getProperty", definition, key);
+            String problem = kind.checkMember(inspector, key, member);
+            if (problem == null) {
+                continue;
+            }
+            if (!functions.hasSource(member)) {
+                throw new IllegalArgumentException(sourceMap.subject() + ": " + problem);
+            }
+            SourceSection section = member.getSourceLocation();
+            String file = section.getSource().getName();
+            SourceMap memberMap = file.equals(FILE_NAME)
+                    ? sourceMap
+                    : new SourceMap(sourceMap.subject(), SourceMap.formatEntry(1, 1, file));
+            throw memberMap.createError(section.getStartLine(), problem);
+        }
+        return entryPoints;
+    }
+
+    private Value evaluateText(String text, SourceMap sourceMap) {
+        try {
+            return context.eval(Source.newBuilder("js", "'use strict';(" + text + "\n)", FILE_NAME)
+                    .buildLiteral());
+        } catch (PolyglotException exception) {
+            if (exception.isInterrupted()) {
+                throw exception;
+            }
+            String problem = String.valueOf(exception.getMessage())
+                    .replaceFirst("(?s)" + FILE_NAME + ":\\d+:\\d+ ([^\\n]*).*", "$1");
+            SourceSection section = exception.getSourceLocation();
+            throw sourceMap.createError(section == null ? 1 : section.getStartLine(), problem);
+        }
+    }
+}

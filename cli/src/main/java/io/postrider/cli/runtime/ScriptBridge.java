@@ -1,0 +1,106 @@
+package io.postrider.cli.runtime;
+
+import io.postrider.cli.definition.DefinitionCompiler;
+import io.postrider.cli.value.ScriptCodec;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.script.effect.Argument;
+import io.postrider.script.effect.GroupArguments;
+import io.postrider.script.worker.RecentCache;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Supplier;
+import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts a script's bodies, groups and controllers for the client. Invalid input causes an
+ * {@link IllegalArgumentException}.
+ */
+public final class ScriptBridge {
+    private final ScriptCodec codec;
+    private final Value support;
+    private final Supplier<DefinitionCompiler> createCompiler;
+    /** Equal code stays one object, so that a call with params for each mailbox holds it once. */
+    private final RecentCache<CodeKey, GroupCode> codes = new RecentCache<>(64);
+
+    private @Nullable DefinitionCompiler compiler;
+
+    private record CodeKey(String source, String origin, String className, int handlerMask) {}
+
+    ScriptBridge(ScriptCodec codec, Value support, Supplier<DefinitionCompiler> createCompiler) {
+        this.codec = codec;
+        this.support = support;
+        this.createCompiler = createCompiler;
+    }
+
+    /** Encodes a message body or params. */
+    public byte[] encode(Value value) {
+        return codec.encode("value", value);
+    }
+
+    /** Checks a group definition, which is an object or its source text, and returns its code. */
+    public GroupCode defineGroup(String name, Value definition) {
+        return getCompiler().compileGroup(name, definition);
+    }
+
+    /** Returns what {@code defineGroup} returns to a script. */
+    public Value createGroupValue(String name, GroupCode code) {
+        return support.invokeMember(
+                "createGroup",
+                name,
+                new String(code.content(), StandardCharsets.UTF_8),
+                code.handlerMask(),
+                code.origin());
+    }
+
+    /** Checks a controller definition, which is an object or its source text, and returns its source text. */
+    public String defineController(Value definition) {
+        return getCompiler().compileController(definition);
+    }
+
+    /** Reads a group value or an array of them, with the params, onError and timeoutMs of {@code options}. */
+    public List<GroupSpec> readGroups(Value groups, Value options) {
+        Value parts = support.invokeMember("extractSources", groups);
+        return GroupArguments.readGroups(
+                        encodeArgument("groups", parts.getMember("entries")), encodeArgument("options", options))
+                .stream()
+                .map(spec -> new GroupSpec(
+                        spec.name(),
+                        restoreSource(spec.code(), parts.getMember("sources")),
+                        spec.params(),
+                        spec.onError(),
+                        spec.timeoutMs()))
+                .toList();
+    }
+
+    /** The content of {@code stub} is an index into {@code sources}. */
+    private GroupCode restoreSource(GroupCode stub, Value sources) {
+        if (stub.language() == GroupCode.Language.JAVA_JAR) {
+            return stub;
+        }
+        String[] texts = sources.getArrayElement(Long.parseLong(new String(stub.content(), StandardCharsets.UTF_8)))
+                .as(String[].class);
+        CodeKey key = new CodeKey(texts[0], texts[1], stub.className(), stub.handlerMask());
+        return codes.get(
+                key,
+                () -> new GroupCode(
+                        stub.language(),
+                        key.source.getBytes(StandardCharsets.UTF_8),
+                        key.className,
+                        key.handlerMask,
+                        key.origin));
+    }
+
+    private Argument encodeArgument(String name, Value value) {
+        return new Argument(name, Slice.of(codec.encode(name, value)));
+    }
+
+    private DefinitionCompiler getCompiler() {
+        if (compiler == null) {
+            compiler = createCompiler.get();
+        }
+        return compiler;
+    }
+}

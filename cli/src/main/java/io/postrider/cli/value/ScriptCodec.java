@@ -1,0 +1,116 @@
+package io.postrider.cli.value;
+
+import io.postrider.cli.io.TextFiles;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.ValueReader;
+import io.postrider.script.worker.LimitExceededException;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.graalvm.polyglot.Context;
+import org.graalvm.polyglot.PolyglotException;
+import org.graalvm.polyglot.Source;
+import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between a script's values and their encoding. The handlers' codec defines the result, and takes every value
+ * that {@link PolyglotEncoder} and {@link PolyglotDecoder} do not.
+ */
+public final class ScriptCodec {
+    private final Context context;
+    private final Limits limits;
+    private final Value conversion;
+    private final PolyglotEncoder encoder;
+    private final ValueReader reader = new ValueReader();
+    private @Nullable Value handlerCodec;
+
+    public ScriptCodec(Context context, Limits limits) {
+        this.context = context;
+        this.limits = limits;
+        conversion = context.eval(Source.newBuilder("js", TextFiles.readResource("value/conversion.js"), "<postrider>")
+                .buildLiteral());
+        encoder = new PolyglotEncoder(conversion, limits, value -> encodeInJavaScript("value", value));
+    }
+
+    /** Throws an {@link IllegalArgumentException} about {@code subject}, which may be a {@link LimitExceededException}. */
+    public byte[] encode(String subject, Value value) {
+        try {
+            return encoder.encode(value);
+        } catch (PolyglotException
+                | IllegalArgumentException
+                | IllegalStateException
+                | MalformedDataException exception) {
+            if (exception instanceof PolyglotException failure && failure.isInterrupted()) {
+                throw failure;
+            }
+            return encodeInJavaScript(subject, value);
+        }
+    }
+
+    /** Throws {@link MalformedDataException} for an invalid value. */
+    public Value decode(Slice value) {
+        return decodeAll(List.of(value)).getArrayElement(0);
+    }
+
+    /** Returns a JavaScript array of the decoded values. */
+    public Value decodeAll(List<Slice> values) {
+        return new PolyglotDecoder(this, reader).decodeAll(conversion, values);
+    }
+
+    static byte[] copyBytes(Value uint8Array) {
+        byte[] bytes = new byte[(int) uint8Array.getArraySize()];
+        if (bytes.length > 0) {
+            uint8Array
+                    .getMember("buffer")
+                    .readBuffer(uint8Array.getMember("byteOffset").asLong(), bytes, 0, bytes.length);
+        }
+        return bytes;
+    }
+
+    /** Returns an {@code ArrayBuffer}. The polyglot API has no bulk write. */
+    Value createBuffer(byte[] bytes) {
+        Value buffer = conversion.invokeMember("createBuffer", bytes.length);
+        int offset = 0;
+        for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
+            buffer.writeBufferLong(ByteOrder.LITTLE_ENDIAN, offset, LittleEndian.getLong(bytes, offset));
+        }
+        for (; offset < bytes.length; offset++) {
+            buffer.writeBufferByte(offset, bytes[offset]);
+        }
+        return buffer;
+    }
+
+    Value decodeInJavaScript(Slice value) {
+        try {
+            return getHandlerCodec().invokeMember("decode", createBuffer(value.copyBytes()));
+        } catch (PolyglotException exception) {
+            throw exception.isInterrupted()
+                    ? exception
+                    : new MalformedDataException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    byte[] encodeInJavaScript(String subject, Value value) {
+        Value result = getHandlerCodec().invokeMember("encode", subject, value);
+        if (!result.isException()) {
+            return copyBytes(result);
+        }
+        String message = result.getMember("message").asString();
+        throw result.getMember("name").asString().equals("RangeError")
+                ? new LimitExceededException(message)
+                : new IllegalArgumentException(message);
+    }
+
+    private Value getHandlerCodec() {
+        if (handlerCodec == null) {
+            Source source = Source.newBuilder("js", TextFiles.readResource("value/handler-codec.js"), "<postrider>")
+                    .mimeType("application/javascript+module")
+                    .buildLiteral();
+            handlerCodec = context.eval(source).execute(limits.maxMessageBytes(), limits.maxNestingDepth());
+        }
+        return handlerCodec;
+    }
+}

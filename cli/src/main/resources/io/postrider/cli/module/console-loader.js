@@ -1,0 +1,24 @@
+// The JavaScript side of ModuleLoader.java.
+({
+  /** @param {Function} register */
+  install: (register) =>
+    Object.defineProperties(globalThis, {
+      __postriderRegister: { value: register },
+      global: { value: globalThis, writable: true, configurable: true },
+    }),
+
+  createModule: () => ({ exports: {} }),
+
+  /** @param {Function} factory @param {{exports: unknown}} module @param {(specifier: string) => any} findModule */
+  evaluateModule(factory, module, findModule) {
+    const require = (specifier) => {
+      const required = findModule(String(specifier));
+      if (typeof required === 'string') throw Object.assign(new Error(required), { code: 'MODULE_NOT_FOUND' });
+      return required.exports;
+    };
+    factory.call(module.exports, module, module.exports, require);
+  },
+
+  /** @param {{exports: unknown}} module */
+  listExportNames: (module) => [...new Set(['default', ...Object.keys(module.exports ?? {})])],
+});

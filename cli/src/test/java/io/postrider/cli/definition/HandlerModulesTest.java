@@ -1,0 +1,38 @@
+package io.postrider.cli.definition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.cli.io.TextFiles;
+import io.postrider.cli.support.Commands;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ships scripts' code to the handler engine. Each script in {@code definitions/} holds its own assertions. */
+class HandlerModulesTest {
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(strings = {"literals", "script-code", "imports", "module-state", "test-mailbox"})
+    void scriptPassesItsAssertions(String name, @TempDir Path directory) {
+        Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
+                .requireSuccess();
+    }
+
+    @Test
+    void manualExamplesProduceTheirOutput(@TempDir Path directory) throws IOException {
+        String pages = Files.readString(Path.of("../docs/shared-code.md"))
+                + Files.readString(Path.of("../docs/testing-handlers.md"));
+        Pattern.compile("(?ms)^```js\n// (\\S+)\n(.*?)^```")
+                .matcher(pages)
+                .results()
+                .forEach(block -> TextFiles.writeText(directory.resolve(block.group(1)), block.group(2)));
+        String output = Commands.runCommand(
+                        "run", directory.resolve("oven.test.js").toString())
+                .requireSuccess();
+        assertThat(pages).contains("```text\n" + output + "```");
+    }
+}

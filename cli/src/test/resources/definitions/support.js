@@ -1,0 +1,28 @@
+export * from '../scenarios/support/assertions.js';
+
+let projectCount = 0;
+
+/** Writes files to a new directory and imports its `main.js`. @param {Record<string, string>} files */
+export function importProject(files) {
+  const directory = `${args[0]}/${projectCount++}`;
+  for (const [path, text] of Object.entries(files)) writeTextFile(`${directory}/${path}`, text);
+  return import(`${directory}/main.js`);
+}
+
+/** Returns a script whose group records `expression` for each message. @param {string} statements @param {string} expression */
+export const formatScript = (statements, expression) => `${statements};
+  export default defineGroup('g', { createBriefcase: () => [], onMessage(message, ctx) { ctx.briefcase.push(${expression}); } });`;
+
+/** Returns the briefcase after two messages. @param {Group} group */
+export function runTwice(group) {
+  const mailbox = createTestMailbox('m', { groups: group, timeoutMs: 60_000 });
+  mailbox.send(1);
+  mailbox.send(2);
+  return mailbox.getBriefcase(group);
+}
+
+/** @param {Record<string, string>} files */
+export const runProject = async (files) => runTwice((await importProject(files)).default);
+
+/** @param {Record<string, string>} files @returns {Promise<string>} */
+export const findProjectError = (files) => runProject(files).then(JSON.stringify, (error) => error.message);

@@ -1,0 +1,195 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A JavaScript handler's result must not depend on when its briefcase is committed and loaded. */
+class JavaScriptReloadTest {
+    private static final int PROGRAM_COUNT = Integer.getInteger("programCount", 40);
+    private static final int STATEMENT_COUNT = 12;
+
+    /** {@code b} is another value of the briefcase, and {@code n} is a small integer. */
+    private static final List<String> EXPRESSIONS = """
+            ({ n, child: b })
+            ({ 2: 0, k: 1, 1: b, __proto__: null })
+            [b, , b, undefined, -0, NaN, 2n ** 70n]
+            new Map([[b, b], ['k', {}]])
+            new Set([b, {}, {}])
+            new Date(n || NaN)
+            new Uint8Array(8)
+            new Float64Array(2)
+            new Int16Array(b.buffer, 2, 2)
+            new DataView(b.buffer)
+            b.buffer
+            Object.assign(new RangeError('text', { cause: b }), { code: n })
+            this.phases.heating
+            this.phases
+            this.table
+            this.bytes
+            ctx.params.steps[n % 2]
+            ctx.params
+            message.body
+            b
+            b.child
+            b[0]
+            b.k1
+            b.get('k1')
+            state
+            ({ ...b })
+            [...b]
+            Array.from({ length: 700 }, (_, index) => ({ index }))
+            Array.from({ length: 1500 }, (_, index) => index + 0.5)
+            Object.fromEntries(Array.from({ length: 500 }, (_, index) => ['k' + index, { index }]))
+            new Map(Array.from({ length: 500 }, (_, index) => ['k' + index, [index]]))
+            new Set(Array.from({ length: 1500 }, (_, index) => 'k' + index))
+            ({ text: 'x'.repeat(9000), child: b })
+            new Uint8Array(9000)""".lines().toList();
+
+    /** {@code a} is a value of the briefcase. */
+    private static final List<String> OPERATIONS = """
+            a.child = b
+            a['k' + n] = n
+            a[n] = b
+            a[n]++
+            delete a['k' + n]
+            delete a[n]
+            a.push(b)
+            a.shift()
+            a.splice(n, 2, b)
+            a.reverse()
+            Array.isArray(a) && (a.length = n)
+            a.set(b, n)
+            a.set('k' + n, b)
+            a.add(b)
+            a.delete('k' + n)
+            a.delete(b)
+            a.clear()
+            a.setTime(n)
+            Object.freeze(a)
+            Object.seal(a)
+            Object.preventExtensions(a)
+            a === b
+            a.indexOf(b)
+            a.has(b)
+            ctx.params.steps.indexOf(a)
+            a === this.phases.heating || a === this.table || a === this.bytes
+            JSON.stringify(a).length
+            structuredClone(a)""".lines().toList();
+
+    /** Describes all that a handler can observe of a value: types, key order, integrity levels and aliases. */
+    private static final String PROGRAM = """
+            {
+              phases: { heating: { max: 250 } }, table: new Map([['k1', {}]]), bytes: Uint8Array.of(1, 2, 3, 4, 5, 6),
+              describeValue(value, ids) {
+                if (Object(value) !== value) return Object.is(value, -0) ? '-0' : (typeof value)[0] + String(value).slice(0, 20);
+                if (ids.has(value)) return '#' + ids.get(value);
+                ids.set(value, ids.size);
+                const isBinary = ArrayBuffer.isView(value);
+                const members = isBinary ? [[value.byteOffset, value.buffer]] : value instanceof ArrayBuffer ? [[value.byteLength, new Uint8Array(value.slice(0, 16)).join()]]
+                  : value instanceof Map || value instanceof Set ? [...value.entries()] : value instanceof Date ? [[+value]] : Object.entries(value);
+                return [value.constructor?.name, Object.isExtensible(value), !isBinary && Object.isSealed(value), !isBinary && Object.isFrozen(value), members.length]
+                  + '(' + [...members.slice(0, 4), ...members.slice(4).slice(-3)].flat().map((member) => this.describeValue(member, ids)) + ')';
+              },
+              createBriefcase: () => ({ trace: '', state: { slot0: {}, slot1: [] } }),
+              onMessage(message, ctx) {
+                const { state } = ctx.briefcase, [index, n] = message.body;
+                let result;
+                try { switch (index) {
+            CASES
+                } } catch (error) { result = error.name; }
+                ctx.briefcase.trace += '|' + this.describeValue([result, state], new Map());
+                if (index < 0) ctx.briefcase = ctx.briefcase.trace;
+              },
+            }""";
+
+    @Test
+    void randomProgramsDoNotDependOnReloads() {
+        for (int seed = Integer.getInteger("firstSeed", 0); seed < PROGRAM_COUNT; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            String cases = IntStream.range(0, STATEMENT_COUNT)
+                    .mapToObj(index -> "case " + index + ": { " + generateStatement(random) + "; break; }")
+                    .collect(Collectors.joining("\n", "// seed " + seed + "\n", ""));
+            List<List<Integer>> bodies = Stream.concat(
+                            Stream.generate(() -> List.of(random.nextInt(STATEMENT_COUNT), random.nextInt(3)))
+                                    .limit(24),
+                            Stream.of(List.of(-1, 0)))
+                    .toList();
+            ReloadComparison.compareSchedules(defineGroup(PROGRAM.replace("CASES", cases)), bodies);
+        }
+    }
+
+    /** These values either survive a reload or fail the commit; none may change silently. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            Object.assign([1], { extra: 2 })                          | value.extra
+            Object.assign(new Map(), { extra: 2 })                    | value.extra
+            Object.assign(new Date(0), { extra: 2 })                  | value.extra
+            Object.assign(new Uint8Array(1), { extra: 2 })            | value.extra
+            'ab'.match(/(?<last>b)/)                                  | value.index + value.groups?.last
+            ({ [Symbol.for('key')]: 1 })                              | value[Symbol.for('key')]
+            Object.defineProperty({}, 'hidden', { value: 1 })         | value.hidden
+            Object.defineProperty({ k: 1 }, 'k', { writable: false }) | Reflect.set(value, 'k', 2)
+            ({ count: 1, get double() { return 2 * this.count; } })   | (value.count++, value.double)
+            Object.create({ inherited: 1 })                           | value.inherited
+            Object.create(ctx.params)                                 | value.steps?.length
+            new (class Local { method() {} })()                       | typeof value.method
+            new Proxy({}, { get: () => 1 })                           | value.any
+            new ArrayBuffer(1, { maxByteLength: 2 })                  | value.resizable
+            /a/g                                                      | value.global
+            Object(1)                                                 | value + 1
+            new WeakMap([[ctx.params, 1]])                            | value.get?.(ctx.params)
+            [1, 2].values()                                           | value.next?.().value
+            (function () { return arguments; })(1)                    | value.length
+            Math                                                      | value.PI
+            ctx.location                                              | value === ctx.location
+            ctx                                                       | value.nowMs
+            message                                                   | value.body
+            this                                                      | value === this
+            this.onMessage                                            | typeof value
+            """)
+    void unusualValueSurvivesOrIsRefused(String expression, String observation) {
+        GroupDefinition definition = defineGroup("""
+                { onMessage(message, ctx) {
+                  const { value } = ctx.briefcase;
+                  ctx.briefcase = message.body === 0 ? { value: %s } : String(%s);
+                } }""".formatted(expression, observation));
+        try (TestGroup group = new TestGroup(definition)) {
+            if (group.handle(0) instanceof TaskResult.Failed failure) {
+                assertThat(failure.message()).contains("cannot encode briefcase");
+                return;
+            }
+        }
+        ReloadComparison.compareSchedules(definition, List.of(0, 1));
+    }
+
+    private static String generateStatement(SplittableRandom random) {
+        String target = "state.slot" + random.nextInt(2);
+        String operands = "const a = " + target + ", b = state.slot" + random.nextInt(2) + "; ";
+        if (random.nextInt(3) == 0) {
+            return operands + target + " = " + EXPRESSIONS.get(random.nextInt(EXPRESSIONS.size()));
+        }
+        String operation = OPERATIONS.get(random.nextInt(OPERATIONS.size()));
+        // A commit refuses the other properties of a built-in type.
+        String condition = operation.startsWith("a[n]") ? " || Array.isArray(a) || a.BYTES_PER_ELEMENT" : "";
+        String guard = operation.matches("a(\\.child|\\[).*")
+                ? "if (Object.prototype.toString.call(a) === '[object Object]'" + condition + ") "
+                : "";
+        return operands + guard + "result = " + operation;
+    }
+
+    private static GroupDefinition defineGroup(String source) {
+        return Fixtures.defineGroup(
+                source, Map.of("steps", List.of(Map.of("name", "ramp"), Map.of("name", "ramp"))), 60_000);
+    }
+}
