@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 
 /** One replica of the catalog, a directory shard or a data shard. */
 public interface ShardService extends StateMachine {
+    int HANDOVER_MS = 500;
+
     /** Called once, before any other method. */
     void start(ReplicatedLog log);
 
@@ -20,6 +22,9 @@ public interface ShardService extends StateMachine {
     default void prepareLeadership(Runnable onReady) {
         onReady.run();
     }
+
+    /** Tells the leader that it will transfer its leadership in {@link #HANDOVER_MS}. */
+    default void prepareHandover() {}
 
     /** Releases all resources. The replica is not the leader. */
     void close();

@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.log.ShardService;
 import io.postrider.core.mailbox.Group;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ final class CommitTimer {
 
     /** A slow disk lowers the rate. If that ended the checkpoints, the log would grow and slow the disk further. */
     private static final int BUSY_PERIOD_COUNT = 30;
+
+    private static final int HANDOVER_AGE_MS = 100;
+    private static final int HANDOVER_RAMP_MS = ShardService.HANDOVER_MS - HANDOVER_AGE_MS;
 
     private final Leadership leadership;
     private final ShardSettings settings;
@@ -70,7 +74,7 @@ final class CommitTimer {
         if (advancePeriod(nowMs) && period <= lastCheckpointPeriod && lastCheckpointCohort == null) {
             startCheckpoint(nowMs);
         }
-        while (!cohorts.isEmpty() && cohorts.getFirst().deadlineMs() <= nowMs) {
+        while (!cohorts.isEmpty() && cohorts.getFirst().deadlineMs() <= nowMs + getHandoverAdvanceMs(nowMs)) {
             Cohort cohort = cohorts.removeFirst();
             for (Group group : cohort.groups()) {
                 group.awaitsAgeCommit = false;
@@ -84,6 +88,17 @@ final class CommitTimer {
         if (!cohorts.isEmpty()) {
             deadlineCheck.request();
         }
+    }
+
+    /** Gradually lowers the age limit before a planned transfer, because the successor must repeat all uncommitted runs. */
+    private long getHandoverAdvanceMs(long nowMs) {
+        Long startMs = leadership.handoverStartMs;
+        if (startMs == null || nowMs - startMs > 2 * ShardService.HANDOVER_MS) {
+            return 0;
+        }
+        return Math.max(0, settings.commitAgeMs() - HANDOVER_AGE_MS)
+                * Math.min(nowMs - startMs, HANDOVER_RAMP_MS)
+                / HANDOVER_RAMP_MS;
     }
 
     /** Returns whether a new period of {@code commitAgeMs} has started. */

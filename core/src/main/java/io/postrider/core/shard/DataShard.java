@@ -1,9 +1,12 @@
 package io.postrider.core.shard;
 
 import io.postrider.core.handler.CodePreparation;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
@@ -33,6 +36,7 @@ public final class DataShard implements ShardService {
     ShardState state;
 
     private final ShardContext context;
+    private final StandbyEngine engine;
     private CommandApplier applier;
     private @Nullable ReplicatedLog log;
     private @Nullable Leadership leadership;
@@ -42,7 +46,8 @@ public final class DataShard implements ShardService {
     private boolean hasLed;
 
     public DataShard(ShardContext context) {
-        this.context = context;
+        engine = new StandbyEngine(context.engine(), context.loop());
+        this.context = context.withEngine(engine);
         state = new ShardState(context.shardId(), new MessageStore(context.pages()));
         applier = new CommandApplier(state);
     }
@@ -113,15 +118,22 @@ public final class DataShard implements ShardService {
         state.getMailboxes().stream()
                 .filter(mailbox -> mailbox.groups.length > 0)
                 .max(Comparator.comparingLong(mailbox -> mailbox.inbox.getByteCount()))
-                .ifPresentOrElse(
-                        busiest -> CodePreparation.prepareGroups(
-                                context.engine(),
-                                Arrays.stream(busiest.groups)
-                                        .map(Group::getLatestDefinition)
-                                        .toList(),
-                                busiest.copyWarmUpSample(context.settings().busyMessageCount()),
-                                _ -> onReady.run()),
-                        onReady);
+                .ifPresentOrElse(busiest -> prepareHandlers(busiest, onReady), onReady);
+    }
+
+    private void prepareHandlers(Mailbox mailbox, Runnable onReady) {
+        List<GroupDefinition> definitions =
+                Arrays.stream(mailbox.groups).map(Group::getLatestDefinition).toList();
+        CodePreparation.prepareGroups(
+                engine,
+                definitions,
+                mailbox.copyWarmUpSample(context.settings().busyMessageCount()),
+                _ -> engine.startStandby(definitions, onReady));
+    }
+
+    @Override
+    public void prepareHandover() {
+        Objects.requireNonNull(leadership).handoverStartMs = leadership.getMonotonicMs();
     }
 
     @Override
@@ -140,6 +152,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public void close() {
+        engine.closeStandby();
         state.store.clear();
     }
 }

@@ -31,6 +31,10 @@ final class Leadership {
     final long term;
     final ShardCounters counters;
 
+    /** When the last planned transfer of the leadership was announced. */
+    @Nullable
+    Long handoverStartMs;
+
     final GrowthControl growth;
     final ShardClock clock;
     final EntryBuffer entries;

@@ -20,6 +20,10 @@ public record ShardContext(
         PageAllocator pages,
         RequestValidator validator,
         ShardSettings settings) {
+    ShardContext withEngine(HandlerEngine newEngine) {
+        return new ShardContext(shardId, node, loop, cluster, newEngine, policy, pages, validator, settings);
+    }
+
     public Limits getLimits() {
         return validator.limits();
     }

@@ -96,6 +96,10 @@ final class HostedShard implements StateMachine {
                 isPending);
     }
 
+    void prepareHandover() {
+        service.prepareHandover();
+    }
+
     Response createRedirect() {
         NodeInfo leader = replica.getLeader();
         return new Response.NotLeader(

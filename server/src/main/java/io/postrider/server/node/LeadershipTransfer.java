@@ -1,5 +1,6 @@
 package io.postrider.server.node;
 
+import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.model.ShardReport;
@@ -14,6 +15,7 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,7 @@ final class LeadershipTransfer {
     private long targetId;
     private long warmUpMs;
     private int transferCount;
+    private boolean isBusy;
 
     LeadershipTransfer(NodeLoop loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
         this.backoff = backoff;
@@ -93,7 +96,7 @@ final class LeadershipTransfer {
         boolean isFirstOffer = caughtUpAge == null;
         if (isFirstOffer) {
             caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
-            boolean isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
+            isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
                     > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
             warmUpMs = Math.max(
                     backoff.getDelayMs(),
@@ -125,12 +128,28 @@ final class LeadershipTransfer {
     private void offerLeadership(NodeInfo target, ClusterRequest.OfferLeadership offer) {
         Router router = loop.getRouter();
         pendingOffer = router.callNode(target, replica.getShardId(), offer, OFFER_TIMEOUT_MS, response -> {
-            pendingOffer = OFFER_BACKOFF.scheduleRetry(router.getLoop(), transferCount, () -> pendingOffer = null);
-            if (response instanceof Response.Done && isTargetWarm() && replica.transferLeadership(target.id())) {
-                transferCount++;
-
-                LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
+            if (!(response instanceof Response.Done) || !isTargetWarm()) {
+                scheduleNextOffer();
+            } else if (isBusy) {
+                shard.prepareHandover();
+                pendingOffer = router.getLoop()
+                        .schedule(ShardService.HANDOVER_MS, TimeUnit.MILLISECONDS, () -> startTransfer(target));
+            } else {
+                startTransfer(target);
             }
         });
+    }
+
+    private void startTransfer(NodeInfo target) {
+        scheduleNextOffer();
+        if (replica.transferLeadership(target.id())) {
+            transferCount++;
+            LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
+        }
+    }
+
+    private void scheduleNextOffer() {
+        pendingOffer =
+                OFFER_BACKOFF.scheduleRetry(loop.getRouter().getLoop(), transferCount, () -> pendingOffer = null);
     }
 }

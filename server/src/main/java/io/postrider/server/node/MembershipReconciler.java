@@ -125,6 +125,8 @@ final class MembershipReconciler {
     private void promoteLearner(ShardPlan plan, ReplicaStatus status, NodeInfo node, @Nullable NodeInfo predecessor) {
         if (learnerCaughtUpAge == null) {
             learnerCaughtUpAge = new Stopwatch(loop.getRouter().getLoop());
+            // The followers of an idle shard would otherwise take up to a second to respond.
+            replica.confirmLeadership(() -> {});
         }
         // A fourth voter raises the quorum, so those that stay must have responded since the learner caught up.
         long maxSilenceMs = Math.min(learnerCaughtUpAge.getElapsedMs(), SILENCE_TIMEOUT_MS);

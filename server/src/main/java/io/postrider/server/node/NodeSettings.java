@@ -11,5 +11,5 @@ import io.postrider.replication.api.ReplicationSettings;
  */
 public record NodeSettings(ShardSettings shard, ReplicationSettings replication, int repairDelayMs, int warmUpMs) {
     public static final NodeSettings DEFAULT =
-            new NodeSettings(ShardSettings.DEFAULT, ReplicationSettings.DEFAULT, 5000, 1000);
+            new NodeSettings(ShardSettings.DEFAULT, ReplicationSettings.DEFAULT, 5000, 500);
 }

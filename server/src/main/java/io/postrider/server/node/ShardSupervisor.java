@@ -228,13 +228,15 @@ final class ShardSupervisor {
         if (checkIntervalMs < MAX_CHECK_INTERVAL_MS) {
             timer = eventLoop.schedule(checkIntervalMs, TimeUnit.MILLISECONDS, this::runScheduledCheck);
             checkIntervalMs = Math.min(
-                    checkIntervalMs * 5 / 4,
-                    awaitsPreferredLeader() ? TRANSFER_CHECK_INTERVAL_MS : MAX_CHECK_INTERVAL_MS);
+                    checkIntervalMs * 5 / 4, awaitsCatchUp() ? TRANSFER_CHECK_INTERVAL_MS : MAX_CHECK_INTERVAL_MS);
         }
         runCheck();
     }
 
-    private boolean awaitsPreferredLeader() {
+    private boolean awaitsCatchUp() {
+        if (reconciler != null && !replica.getMembership().learners().isEmpty()) {
+            return true;
+        }
         return reconciler != null
                 && plan != null
                 && plan.getDesiredLeaderId() != agent.getConfig().node().id()

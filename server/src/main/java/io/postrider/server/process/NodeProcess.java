@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess implements NodeMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
     private static final long LOOP_TIMEOUT_SECONDS = 10;
-    private static final long WARM_UP_POLL_INTERVAL_MS = 500;
-    private static final int MAX_WARM_UP_POLL_COUNT = 60;
+    private static final long WARM_UP_POLL_INTERVAL_MS = 100;
+    private static final int MAX_WARM_UP_POLL_COUNT = 300;
 
     private final NodeOptions options;
     private final DataDirectory directory;
@@ -94,7 +94,7 @@ final class NodeProcess implements NodeMonitor {
         // On one core the warm-up would delay the replicas, which a quorum may be waiting for.
         boolean defersWarmUp = isRestart && coreCount == 1;
         LoopEnvironment lastEnvironment = environments.getLast();
-        runWhenLeading(
+        runWhenServing(
                 lastEnvironment.loop(),
                 defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0,
                 () -> startMoveWarmUp(lastEnvironment, self));
@@ -176,16 +176,14 @@ final class NodeProcess implements NodeMonitor {
         return environments;
     }
 
-    /** Runs {@code task} once this node leads a data shard, or after {@code maxPollCount} polls. */
-    private void runWhenLeading(EventLoop loop, int maxPollCount, Runnable task) {
-        if (maxPollCount == 0) {
+    /** Runs {@code task} once this node has caught up, or after {@code maxPollCount} polls. */
+    private void runWhenServing(EventLoop loop, int maxPollCount, Runnable task) {
+        if (maxPollCount == 0 || runtime.isServing()) {
             task.run();
             return;
         }
-        runtime.collectReport(report -> loop.execute(() -> loop.schedule(
-                WARM_UP_POLL_INTERVAL_MS,
-                TimeUnit.MILLISECONDS,
-                () -> runWhenLeading(loop, report.shards().isEmpty() ? maxPollCount - 1 : 0, task))));
+        loop.execute(() -> loop.schedule(
+                WARM_UP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> runWhenServing(loop, maxPollCount - 1, task)));
     }
 
     /** Two hops link the code. A node with spare cores makes enough of them to compile the message path too. */

@@ -192,4 +192,9 @@ public final class ObservedReplica implements ShardService {
     public String toString() {
         return "shard " + shardId + " on " + node;
     }
+
+    @Override
+    public void prepareHandover() {
+        service.prepareHandover();
+    }
 }
