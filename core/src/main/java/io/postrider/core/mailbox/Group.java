@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
@@ -175,6 +176,49 @@ public final class Group extends GroupExecution {
         copy.apply(briefcase.read());
         proposedChanges.values().forEach(copy::apply);
         return copy.read();
+    }
+
+    public boolean hasLiveTimers() {
+        return liveTimers != null;
+    }
+
+    public LiveTimers getLiveTimers() {
+        if (liveTimers == null) {
+            liveTimers = new LiveTimers(List.of());
+        } else if (lastTimerEffect != null && repeatedTimerEffectMs != 0) {
+            applyTimerEffect(liveTimers, lastTimerEffect, repeatedTimerEffectMs);
+        }
+        lastTimerEffect = null;
+        return liveTimers;
+    }
+
+    /** Discards the timer changes that have not applied. */
+    public void resetLiveTimers() {
+        lastTimerEffect = null;
+        liveTimers = getTimers().isEmpty() ? null : new LiveTimers(getTimers());
+    }
+
+    /** Applies the effect of a run that ended at {@code nowMs} on the shard's clock. */
+    public void setLiveTimer(Effect.SetTimer effect, long nowMs) {
+        applyTimerEffect(getLiveTimers(), effect, nowMs);
+        lastTimerEffect = effect;
+        repeatedTimerEffectMs = 0;
+    }
+
+    /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
+    public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs) {
+        boolean isRepeated = effects.size() == 1 && effects.getFirst().equals(lastTimerEffect);
+        if (isRepeated) {
+            repeatedTimerEffectMs = nowMs;
+        }
+        return isRepeated;
+    }
+
+    private void applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
+        target.setTimer(
+                effect.name(),
+                nowMs + mailbox.clockOffsetMs + effect.delayMs(),
+                effect.repeat() ? effect.delayMs() : 0);
     }
 
     public Collection<Timer> getTimers() {

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,14 @@ public abstract class GroupExecution {
     NavigableMap<Long, BriefcaseChange> proposedChanges;
 
     /** Null until the group has a timer. */
-    public @Nullable LiveTimers liveTimers;
+    @Nullable
+    LiveTimers liveTimers;
+
+    /** The last change of {@link #liveTimers}, if it set a timer and nothing has read them since. */
+    Effect.@Nullable SetTimer lastTimerEffect;
+
+    /** When a run last repeated that effect, on the shard's clock, or 0. */
+    long repeatedTimerEffectMs;
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
@@ -69,6 +77,7 @@ public abstract class GroupExecution {
         awaitsAgeCommit = false;
         awaitsHeapSpace = false;
         liveTimers = null;
+        lastTimerEffect = null;
         proposedChanges = null;
         departureOffset = Long.MAX_VALUE;
         timerWakeMs = Long.MAX_VALUE;

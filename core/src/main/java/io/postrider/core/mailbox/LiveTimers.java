@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** The leader's view of a group's timers, which includes the uncommitted runs. Times are on the mailbox's clock. */
 public final class LiveTimers {
@@ -22,9 +21,8 @@ public final class LiveTimers {
     private final Map<String, Entry> entriesByName = new HashMap<>(2);
     private final TreeSet<Entry> setEntries = new TreeSet<>();
     private final List<Entry> changedEntries = new ArrayList<>(1);
-    private @Nullable Entry lastChangedEntry;
+
     private long expirationTimeMs;
-    private int count;
 
     private static final class Entry implements Comparable<Entry> {
         final String name;
@@ -56,7 +54,7 @@ public final class LiveTimers {
     }
 
     public int getCount() {
-        return count;
+        return setEntries.size();
     }
 
     /** Returns the earliest due time that is at least {@code fromMs}, or {@link Long#MAX_VALUE}. */
@@ -89,7 +87,7 @@ public final class LiveTimers {
 
     /** Returns whether a timer has yet to expire at the tick that the group has reached. */
     public boolean hasExpiration() {
-        return count > 0 && setEntries.first().dueMs < reachedTickMs;
+        return !setEntries.isEmpty() && setEntries.first().dueMs < reachedTickMs;
     }
 
     public void setTimer(String name, long dueMs, long repeatMs) {
@@ -124,9 +122,7 @@ public final class LiveTimers {
     }
 
     private Entry beginChange(String name) {
-        if (lastChangedEntry != null && lastChangedEntry.name.equals(name)) {
-            return lastChangedEntry;
-        }
+
         Entry entry = getOrCreateEntry(name);
         if (!entry.isChanged) {
             entry.isChanged = true;
@@ -135,23 +131,20 @@ public final class LiveTimers {
             entry.previousRepeatMs = entry.repeatMs;
             changedEntries.add(entry);
         }
-        lastChangedEntry = entry;
+
         return entry;
     }
 
     private void updateEntry(Entry entry, boolean isSet, long dueMs, long repeatMs) {
-        // Resetting a group's only timer is the common case, and cannot change the order.
-        boolean keepsOrder = count == 1 && entry.isSet && isSet;
-        if (entry.isSet && !keepsOrder) {
+
+        if (entry.isSet) {
             setEntries.remove(entry);
-            count--;
         }
         entry.isSet = isSet;
         entry.dueMs = dueMs;
         entry.repeatMs = repeatMs;
-        if (isSet && !keepsOrder) {
+        if (isSet) {
             setEntries.add(entry);
-            count++;
         }
     }
 
@@ -163,6 +156,5 @@ public final class LiveTimers {
             }
         }
         changedEntries.clear();
-        lastChangedEntry = null;
     }
 }

@@ -207,13 +207,17 @@ final class HandlerScheduler {
     /** Advances the group and its timers. Returns the other effects, or null if the task fails for lack of space for timers. */
     private @Nullable List<Effect> completeRuns(
             Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
-        int previousTimerCount = group.getLiveTimerCount();
-        LiveTimers expiring = task.handler == Handler.TIMER ? group.liveTimers : null;
-        if (expiring != null) {
-            timers.completeExpirations(group, task.timerNames.subList(0, runCount));
+        LiveTimers expiring = task.handler == Handler.TIMER ? group.getLiveTimers() : null;
+        List<Effect> otherEffects = List.of();
+        String refusal = null;
+        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, nowMs))) {
+            int previousTimerCount = group.getLiveTimerCount();
+            if (expiring != null) {
+                timers.completeExpirations(group, task.timerNames.subList(0, runCount));
+            }
+            otherEffects = timers.applyEffects(group, effects, nowMs);
+            refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
         }
-        List<Effect> otherEffects = timers.applyEffects(group, effects, nowMs);
-        String refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
         if (refusal != null) {
             handleFailure(lane, group, task, new TaskResult.Failed(0, task.runCount, refusal, ""));
             return null;
@@ -235,7 +239,8 @@ final class HandlerScheduler {
         if (briefcase != null) {
             group.recordProposedChange(briefcase);
         }
-        List<TimerChange> timerChanges = group.liveTimers == null ? List.of() : group.liveTimers.takeChanges();
+        List<TimerChange> timerChanges =
+                group.hasLiveTimers() ? group.getLiveTimers().takeChanges() : List.of();
         long byteCount = briefcase == null ? 0 : Briefcase.measureChange(briefcase);
         for (int index = 0; index < effects.size(); index++) {
             byteCount += effects.get(index) instanceof Effect.Send send

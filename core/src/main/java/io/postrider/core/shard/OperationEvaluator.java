@@ -116,6 +116,9 @@ final class OperationEvaluator {
             case Operation.GetChannel get -> readChannel(mailbox, get.sender());
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
+            case Operation.MeasureDelay _ ->
+                new OperationResult.Delay(
+                        scheduler.timers.measureDelayMs(mailbox), UpstreamWatermarks.listUpstreamMailboxes(mailbox));
             case Operation.Describe _ ->
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox)));

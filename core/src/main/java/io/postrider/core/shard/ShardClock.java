@@ -10,7 +10,7 @@ import io.postrider.core.state.ShardState;
  */
 final class ShardClock {
     /** A shorter delay counts as ordinary latency. */
-    private static final int TOLERATED_DELAY_MS = 100;
+    static final int TOLERATED_DELAY_MS = 100;
 
     /** After this time without progress, senders may be searching for a leader or waiting to retransmit. */
     private static final int MIN_OUTAGE_MS = 200;
@@ -30,6 +30,7 @@ final class ShardClock {
     private long lastDelayEndMs;
     private long acceptedMessageCount;
     private long lastMessageMs;
+    private boolean isPauseCheckScheduled;
 
     /** A decaying maximum of the time between entries with messages. */
     private long messageGapMs;
@@ -60,6 +61,11 @@ final class ShardClock {
         return hold.limitTime(confirmedMs);
     }
 
+    /** Returns the watermark that an entry would give if it applied at once. */
+    long predictWatermarkMs(long nowMs) {
+        return hold.limitTime(Math.min(nowMs, oldestQueuedMs));
+    }
+
     TimerHold getHold() {
         return hold;
     }
@@ -72,7 +78,25 @@ final class ShardClock {
             acceptedMessageCount = leadership.counters.acceptedMessages;
             messageGapMs = lastMessageMs == 0 ? 0 : Math.max(messageGapMs * 7 / 8, proposedMs - lastMessageMs);
             lastMessageMs = proposedMs;
+            schedulePauseCheck();
         }
+    }
+
+    /** Notices pauses of the process while messages arrive. A shard without timers may forward to one that has some. */
+    private void schedulePauseCheck() {
+        if (isPauseCheckScheduled) {
+            return;
+        }
+        isPauseCheckScheduled = true;
+        long sleepMs = Math.max(TOLERATED_DELAY_MS / 2, messageGapMs / 2);
+        long wakeMs = getNowMs() + sleepMs;
+        leadership.schedule(sleepMs, () -> {
+            isPauseCheckScheduled = false;
+            recordDelay(wakeMs);
+            if (wakeMs - lastMessageMs < messageGapMs) {
+                schedulePauseCheck();
+            }
+        });
     }
 
     /** Returns whether a stream of messages has just stopped. Only an entry can show whether this leader is isolated. */
@@ -95,14 +119,20 @@ final class ShardClock {
         long delayMs = nowMs - startMs;
         if (delayMs > TOLERATED_DELAY_MS) {
             long blockedMs = nowMs - Math.max(startMs, lastDelayEndMs);
-            long holdMs = blockedMs >= MIN_OUTAGE_MS
-                    ? computeOutageHoldMs(blockedMs)
-                    : Math.min(2 * delayMs, MIN_OUTAGE_HOLD_MS);
+            long holdMs = computeHoldMs(delayMs, blockedMs);
             // Senders need round trips to catch up, so a slow one counts toward earlier holds like an ordinary one.
             hold = hold.postponeReleases(confirmedMs, blockedMs * (delayMs - TOLERATED_DELAY_MS) / delayMs)
                     .addHold(confirmedMs, confirmedMs, nowMs + holdMs);
             lastDelayEndMs = nowMs;
         }
+    }
+
+    /** Returns the time that senders need after a delay of {@code delayMs}, of which {@code blockedMs} had no progress. */
+    static long computeHoldMs(long delayMs, long blockedMs) {
+        if (delayMs <= TOLERATED_DELAY_MS) {
+            return 0;
+        }
+        return blockedMs >= MIN_OUTAGE_MS ? computeOutageHoldMs(blockedMs) : Math.min(2 * delayMs, MIN_OUTAGE_HOLD_MS);
     }
 
     private static long computeOutageHoldMs(long outageMs) {

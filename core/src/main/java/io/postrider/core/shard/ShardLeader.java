@@ -16,8 +16,11 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the leader's services to requests and to applied commands. A new leader resumes all work from the state. */
 final class ShardLeader implements ShardListener {
@@ -36,11 +39,16 @@ final class ShardLeader implements ShardListener {
     private final Reconciler announcer;
     private final Reconciler resolver;
 
+    /** Null once {@code TakeOwnership} has applied. */
+    private @Nullable List<Runnable> earlyOperations = new ArrayList<>();
+
     /** {@code isRestarted} means that this replica has not led since it started. */
     ShardLeader(Leadership leadership, boolean isRestarted) {
         this.leadership = leadership;
         leadership.propose(
-                new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted));
+                new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted),
+                0,
+                _ -> leadership.execute(this::onOwnershipTaken));
         if (leadership.log.getRecoveryCount() > leadership.state.recoveryCount) {
             leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount()));
         }
@@ -80,6 +88,21 @@ final class ShardLeader implements ShardListener {
         scheduler.close();
     }
 
+    /** Delays an operation until the failover events exist, so that a wait covers their handlers. */
+    private void runAsOwner(Runnable operation) {
+        if (earlyOperations == null) {
+            operation.run();
+        } else {
+            earlyOperations.add(operation);
+        }
+    }
+
+    private void onOwnershipTaken() {
+        List<Runnable> delayed = Objects.requireNonNull(earlyOperations);
+        earlyOperations = null;
+        delayed.forEach(Runnable::run);
+    }
+
     void onEntryApplied() {
         timers.onEntryApplied(leadership.state.clockMs);
     }
@@ -97,7 +120,7 @@ final class ShardLeader implements ShardListener {
         }
         switch (request) {
             case DataRequest.Append append -> appends.onAppend(append.runs(), principal, responder);
-            case DataRequest.Execute execute -> operations.onExecute(execute, principal, responder);
+            case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace _ ->
                 responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));

@@ -109,12 +109,12 @@ final class TaskPlanner {
 
     /** Returns null if no timer of the group expires at {@code tick}. */
     private WorkBatch.@Nullable Task addTimerTask(Group group, Event tick) {
-        if (group.liveTimers == null) {
+        if (!group.hasLiveTimers()) {
             return null;
         }
         int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
-        List<String> names = group.liveTimers.beginExpirations(
-                tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
+        List<String> names = group.getLiveTimers()
+                .beginExpirations(tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
         if (names.isEmpty()) {
             return null;
         }

@@ -34,6 +34,7 @@ final class TimerDriver {
 
     private final Leadership leadership;
     private final ShardClock clock;
+    private final UpstreamWatermarks upstream;
     private final TimerQueue sleepingGroups = new TimerQueue();
 
     /** The groups that wait for the watermark. */
@@ -46,6 +47,7 @@ final class TimerDriver {
     TimerDriver(Leadership leadership) {
         this.leadership = leadership;
         clock = leadership.clock;
+        upstream = new UpstreamWatermarks(leadership, this::proposeTicks);
     }
 
     /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
@@ -53,16 +55,11 @@ final class TimerDriver {
         List<Effect> otherEffects = List.of();
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
-            if (effect instanceof Effect.SetTimer(String name, long delayMs, boolean repeat)) {
-                if (group.liveTimers == null) {
-                    group.liveTimers = new LiveTimers(List.of());
-                }
-                group.liveTimers.setTimer(name, nowMs + group.mailbox.clockOffsetMs + delayMs, repeat ? delayMs : 0);
-                scheduleGroup(group, nowMs + delayMs);
+            if (effect instanceof Effect.SetTimer timer) {
+                group.setLiveTimer(timer, nowMs);
+                scheduleGroup(group, nowMs + timer.delayMs());
             } else if (effect instanceof Effect.CancelTimer(String name)) {
-                if (group.liveTimers != null) {
-                    group.liveTimers.cancelTimer(name);
-                }
+                group.getLiveTimers().cancelTimer(name);
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
@@ -72,20 +69,20 @@ final class TimerDriver {
     }
 
     void completeExpirations(Group group, List<String> names) {
-        names.forEach(Objects.requireNonNull(group.liveTimers)::completeExpiration);
+        names.forEach(group.getLiveTimers()::completeExpiration);
         scheduleGroup(group, findDueMs(group));
     }
 
     /** Starts again from the committed timers. */
     void resetGroup(Group group) {
         removeGroup(group);
-        group.liveTimers = group.getTimers().isEmpty() ? null : new LiveTimers(group.getTimers());
+        group.resetLiveTimers();
         scheduleGroup(group, findDueMs(group));
     }
 
     void rollBack(Group group) {
-        if (group.liveTimers != null) {
-            group.liveTimers.rollBack();
+        if (group.hasLiveTimers()) {
+            group.getLiveTimers().rollBack();
             scheduleGroup(group, findDueMs(group));
         }
     }
@@ -97,19 +94,16 @@ final class TimerDriver {
 
     /** Holds the timers of a mailbox that has refused messages, until their sender has tried again. */
     void onMessagesRefused(Mailbox mailbox) {
-        mailbox.refusalHold =
-                TimerHold.of(getWatermarkMs(mailbox), clock.getNowMs() + mailbox.clockOffsetMs + REFUSAL_HOLD_MS);
+        mailbox.refusalHold = TimerHold.of(
+                limitWatermark(mailbox, clock.getWatermarkMs()),
+                clock.getNowMs() + mailbox.clockOffsetMs + REFUSAL_HOLD_MS);
     }
 
     /** Proposes the due ticks, and returns the hold with which the mailbox must arrive, or null if no sender has to follow it. */
     @Nullable
     TimerHold prepareDeparture(Mailbox mailbox) {
         // A mailbox that keeps moving may never stay until its groups are woken.
-        for (Group group : mailbox.groups) {
-            if (group.liveTimers != null) {
-                proposeTick(group, clock.getNowMs());
-            }
-        }
+        proposeTicks(mailbox);
         if (mailbox.channels.asList().isEmpty()) {
             return null;
         }
@@ -118,6 +112,12 @@ final class TimerDriver {
         TimerHold hold = getHold(mailbox);
         long limitMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
         return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
+    }
+
+    /** Returns how long the cluster may have delayed the messages that are on their way to the mailbox. */
+    long measureDelayMs(Mailbox mailbox) {
+        long nowMs = clock.getNowMs();
+        return nowMs + mailbox.clockOffsetMs - limitWatermark(mailbox, clock.predictWatermarkMs(nowMs));
     }
 
     void onEntryApplied(long proposedMs) {
@@ -135,7 +135,7 @@ final class TimerDriver {
 
     /** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
     private static long findDueMs(Group group) {
-        LiveTimers timers = group.liveTimers;
+        LiveTimers timers = group.hasLiveTimers() ? group.getLiveTimers() : null;
         long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
     }
@@ -144,10 +144,10 @@ final class TimerDriver {
         return mailbox.refusalHold != null ? mailbox.refusalHold : mailbox.moveHold;
     }
 
-    /** Returns the watermark on the mailbox's clock. */
-    private long getWatermarkMs(Mailbox mailbox) {
+    /** Converts the shard's watermark to that of the mailbox, on the mailbox's clock. */
+    private static long limitWatermark(Mailbox mailbox, long shardWatermarkMs) {
         TimerHold hold = getHold(mailbox);
-        long timeMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
+        long timeMs = shardWatermarkMs + mailbox.clockOffsetMs;
         return hold == null ? timeMs : hold.limitTime(timeMs);
     }
 
@@ -208,11 +208,19 @@ final class TimerDriver {
         }
     }
 
+    private void proposeTicks(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (group.hasLiveTimers()) {
+                proposeTick(group, clock.getNowMs());
+            }
+        }
+    }
+
     private void proposeTick(Group group, long nowMs) {
         Mailbox mailbox = group.mailbox;
-        LiveTimers timers = Objects.requireNonNull(group.liveTimers);
+        LiveTimers timers = group.getLiveTimers();
         long dueMs = findDueMs(group);
-        long tickMs = getWatermarkMs(mailbox);
+        long tickMs = limitWatermark(mailbox, clock.getWatermarkMs());
         if (dueMs >= clock.getWatermarkMs()) {
             scheduleGroup(group, dueMs);
         } else if (dueMs + mailbox.clockOffsetMs >= tickMs) {
@@ -223,6 +231,11 @@ final class TimerDriver {
                 && tickMs < timers.proposedTickMs + BACKLOG_TICK_INTERVAL_MS) {
             scheduleGroup(group, nowMs);
         } else {
+            long upstreamMs = upstream.requestWatermarkMs(mailbox, dueMs);
+            if (dueMs >= upstreamMs) {
+                return;
+            }
+            tickMs = Math.min(tickMs, Math.min(upstreamMs, nowMs) + mailbox.clockOffsetMs);
             timers.proposedTickMs = tickMs;
             scheduleGroup(group, findDueMs(group));
             leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs));

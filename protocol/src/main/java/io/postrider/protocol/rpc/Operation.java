@@ -39,6 +39,10 @@ public sealed interface Operation {
     @Tag(4)
     record Locate() implements Read {}
 
+    /** Returns {@code Delay}. */
+    @Tag(40)
+    record MeasureDelay() implements Read {}
+
     /** Returns {@code Described}. */
     @Tag(5)
     record Describe() implements Read {}

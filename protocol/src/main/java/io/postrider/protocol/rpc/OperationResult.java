@@ -27,6 +27,7 @@ public sealed interface OperationResult
                 OperationResult.Messages,
                 OperationResult.DeadLetters,
                 OperationResult.Counted,
+                OperationResult.Delay,
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
 
@@ -88,6 +89,10 @@ public sealed interface OperationResult
 
     @Tag(11)
     record DeadLetters(List<DeadLetter> deadLetters) implements OperationResult {}
+
+    /** How long the cluster may have delayed messages to a mailbox, and some mailboxes that have recently sent to it. */
+    @Tag(40)
+    record Delay(long delayMs, List<String> upstreamMailboxes) implements OperationResult {}
 
     @Tag(12)
     record Counted(long count) implements OperationResult {}

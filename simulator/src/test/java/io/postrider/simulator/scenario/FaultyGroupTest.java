@@ -31,19 +31,21 @@ class FaultyGroupTest {
                 Selector.of("rig"),
                 HandlerRuntime.defineGroup(
                         "strict", "version 1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER)));
+        List<Long> unappliedCounts = new ArrayList<>();
         setMessageHandler("strict", run -> {
-            if (run.getInvocation().message().sequence() % 100 == 0) {
+            long sequence = run.getInvocation().message().sequence();
+            if (sequence % 100 == 0) {
                 run.throwError("invalid reading");
+                unappliedCounts.add(
+                        sequence / 100 - 1 - rig.state.getDeadLetters().size());
             }
         });
         cluster.getNetwork().setLatencyNanos(10 * Scheduler.NANOS_PER_MS);
         scenario.sendMessages(stream, 5000);
-        long startMs = scenario.scheduler.getNowMs();
         cluster.waitUntil(
                 "all failing messages are skipped",
                 () -> rig.state.getDeadLetters().size() == 50);
-        // One round trip for each dead letter would take 1,000 ms of simulated time.
-        assertThat(scenario.scheduler.getNowMs() - startMs).isLessThan(200);
+        assertThat(unappliedCounts).anyMatch(count -> count >= 10);
         scenario.finishAndCheck();
         assertThat(rig.getGroup("strict").countRuns(Handler.MESSAGE)).isEqualTo(4950);
     }

@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * {@code -Dwatchdog.seedCount} extends it.
  */
 class WatchdogTest {
-    private static final int DEVICE_COUNT = 12;
+    private static final String RELAY_PREFIX = "relay/";
+
     private static final int SEND_PERIOD_MS = 50;
     private static final int TIMEOUT_MS = 300;
 
@@ -36,6 +37,7 @@ class WatchdogTest {
     private Scheduler scheduler;
     private SimulatedMachine owner;
     private long handlerDurationMs;
+    private int deviceCount;
 
     enum Fault {
         FREEZE,
@@ -55,8 +57,18 @@ class WatchdogTest {
     @ParameterizedTest
     @EnumSource
     void workingDevicesRaiseNoAlarm(Fault fault) {
+        checkAlarms(fault, 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FREEZE", "FLAPPING", "KILL", "POWER_LOSS", "ISOLATION", "RESTART_ALL"})
+    void faultTwoMailboxesUpstreamRaisesNoAlarm(Fault fault) {
+        checkAlarms(fault, 2);
+    }
+
+    private void checkAlarms(Fault fault, int relayCount) {
         for (long seed = 1; seed <= Long.getLong("watchdog.seedCount", 2); seed++) {
-            startDevices(seed);
+            startDevices(seed, relayCount);
             // Short faults end without a failover.
             injectFault(
                     fault,
@@ -66,21 +78,21 @@ class WatchdogTest {
             scheduler.runFor(10_000);
             assertThat(alarmedMailboxes).as("seed %d", seed).isEmpty();
             scenario.stopTraffic();
-            scheduler.runUntil(() -> alarmedMailboxes.size() == DEVICE_COUNT, 10_000);
-            assertThat(alarmedMailboxes).as("seed %d", seed).hasSize(DEVICE_COUNT);
+            scheduler.runUntil(() -> alarmedMailboxes.size() == deviceCount, 10_000);
+            assertThat(alarmedMailboxes).as("seed %d", seed).hasSize(deviceCount);
             scenario.finishAndCheck();
         }
     }
 
     @Test
     void silentDeviceRaisesAlarmWhileItsMailboxKeepsMoving() {
-        startDevices(1);
+        startDevices(1, 0);
         moveContinuously(1500);
         scenario.stopTraffic();
-        for (int second = 0; second < 10 && alarmedMailboxes.size() < DEVICE_COUNT; second++) {
+        for (int second = 0; second < 10 && alarmedMailboxes.size() < deviceCount; second++) {
             moveContinuously(1000);
         }
-        assertThat(alarmedMailboxes).hasSize(DEVICE_COUNT);
+        assertThat(alarmedMailboxes).hasSize(deviceCount);
     }
 
     private void injectFault(Fault fault, long durationMs) {
@@ -120,17 +132,23 @@ class WatchdogTest {
     }
 
     /** Even devices have a timer that each message resets, and odd ones a repeating check for new messages. */
-    private void startDevices(long seed) {
+    private void startDevices(long seed, int relayCount) {
         alarmedMailboxes.clear();
+        deviceCount = relayCount == 0 ? 12 : 2;
         scenario = new Scenario(seed, ClusterSpec.ofMachines(3).withQueueLimits(1500, 1 << 20, 1000));
         scheduler = scenario.scheduler;
         owner = scenario.getMachine(0);
         SenderHistory sender = scenario.openSender(null);
         List<SendStream> streams = new ArrayList<>();
         Set<String> periodicMailboxes = new TreeSet<>();
-        for (int index = 0; index < DEVICE_COUNT; index++) {
-            MailboxHistory mailbox = scenario.createMailbox("rig/" + index, owner, "watchdog");
-            streams.add(sender.getStream(mailbox.name));
+        for (int index = 0; index < deviceCount; index++) {
+            MailboxHistory mailbox =
+                    scenario.createMailbox("rig/" + index, scenario.getMachine(relayCount), "watchdog");
+            for (int count = 1; count <= relayCount; count++) {
+                scenario.createMailbox(
+                        RELAY_PREFIX.repeat(count) + mailbox.name, scenario.getMachine(relayCount - count), "relay");
+            }
+            streams.add(sender.getStream(RELAY_PREFIX.repeat(relayCount) + mailbox.name));
             if (index % 2 == 1) {
                 periodicMailboxes.add(mailbox.name);
             }
@@ -147,14 +165,17 @@ class WatchdogTest {
         });
         for (SendStream stream : streams) {
             scenario.startTraffic(stream, SEND_PERIOD_MS * 1000L);
-            scheduler.runFor(SEND_PERIOD_MS / DEVICE_COUNT);
+            scheduler.runFor(SEND_PERIOD_MS / deviceCount);
         }
         scheduler.runFor(scheduler.drawLogUniform(500, 3000));
     }
 
     private void runWatchdog(Run run, boolean isPeriodic) {
         ReceivedMessage message = run.getInvocation().message();
-        if (message != null) {
+        String mailbox = run.getInvocation().mailbox();
+        if (message != null && mailbox.startsWith(RELAY_PREFIX)) {
+            scenario.history.emitMessage(run, mailbox.substring(RELAY_PREFIX.length()), 0);
+        } else if (message != null) {
             run.setDurationMs(handlerDurationMs);
             if (!isPeriodic || message.sequence() == 1) {
                 run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, isPeriodic));
