@@ -40,10 +40,13 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
     private final Router router;
     private final SenderServices services;
     private final SingleMessageSender singleMessages;
+    private final DeviceTokens tokens;
     private volatile boolean disconnected;
 
-    private PostriderClient(Transport transport, Router router, Limits limits) {
+    private PostriderClient(Transport transport, Router router, ClusterFile cluster) {
         super(router);
+        Limits limits = cluster.limits();
+        tokens = new DeviceTokens(cluster, router, getRunner(), CallOptions.DEFAULT);
         this.transport = transport;
         this.router = router;
         long bufferLimitBytes = Math.min(Runtime.getRuntime().maxMemory() / 16, 256L << 20);
@@ -78,7 +81,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         TransportLoop loop = transport.getLoop(0);
         Router router = CompletableFuture.supplyAsync(() -> Router.createForClient(loop, loop, seeds), loop::execute)
                 .join();
-        PostriderClient client = new PostriderClient(transport, router, cluster.limits());
+        PostriderClient client = new PostriderClient(transport, router, cluster);
         try {
             awaitResult(client.getRunner()
                     .<Void>runCall(
@@ -116,6 +119,10 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         } catch (IOException exception) {
             throw FileErrors.createReadError(jarOrSource, exception);
         }
+    }
+
+    public DeviceTokens getTokens() {
+        return tokens;
     }
 
     public Limits getLimits() {

@@ -104,6 +104,21 @@ public record ClusterFile(
         return createCopy(newRole, seeds, routes);
     }
 
+    /** Returns a device's file with an issued token. */
+    public ClusterFile withDeviceToken(String deviceToken) {
+        return new ClusterFile(
+                clusterId,
+                Role.DEVICE,
+                seeds,
+                routes,
+                deviceToken,
+                certificate,
+                "",
+                limits,
+                allowJavaHandlers,
+                failureDomain);
+    }
+
     public ClusterFile withSeeds(List<String> newSeeds) {
         return createCopy(role, newSeeds, routes);
     }

@@ -29,7 +29,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     static final long MAX_QUEUED_BYTES = 64 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-    private static final int MAX_HANDSHAKE_BYTES = 512;
+    private static final int MAX_HANDSHAKE_BYTES = 512 + TokenSigner.MAX_TOKEN_LENGTH;
     private static final int MAX_IDLE_SWEEPS = 5;
     private static final int FRAGMENT_WINDOW_BYTES = 1 << 20;
 

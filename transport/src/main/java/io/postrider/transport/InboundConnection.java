@@ -3,9 +3,9 @@ package io.postrider.transport;
 import io.netty.channel.Channel;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ final class InboundConnection extends Connection {
         } else if (!isAuthenticated() && challenged != null && message instanceof Handshake.Proof proof) {
             byte[] expected =
                     Handshake.computeProof(cluster.deriveToken(challenged.role()), "client", challenged, nonce);
-            authenticatePeer(challenged, expected, proof.mac());
+            authenticatePeer(
+                    challenged, MessageDigest.isEqual(expected, proof.mac()) ? Principal.of(challenged.role()) : null);
         } else {
             throw new MalformedDataException("unexpected " + message.getClass().getSimpleName());
         }
@@ -64,9 +65,10 @@ final class InboundConnection extends Connection {
             rejectHandshake("the node belongs to cluster " + cluster.clusterId(), true);
         } else if (hello.targetNodeId() != 0 && hello.targetNodeId() != self.id()) {
             rejectHandshake("the address belongs to another node", false);
+        } else if (preamble.tls() && hello.role() == Role.DEVICE) {
+            authenticatePeer(hello, new TokenSigner(cluster).identifyDevice(hello.token()));
         } else if (preamble.tls()) {
-            authenticatePeer(
-                    hello, token.getBytes(StandardCharsets.UTF_8), hello.token().getBytes(StandardCharsets.UTF_8));
+            authenticatePeer(hello, TokenSigner.areEqual(token, hello.token()) ? Principal.of(hello.role()) : null);
         } else if (hello.targetPort() != self.port() && hello.targetPort() != localPort) {
             rejectHandshake("the node advertises port " + self.port() + ", not " + hello.targetPort(), true);
         } else {
@@ -75,14 +77,14 @@ final class InboundConnection extends Connection {
         }
     }
 
-    private void authenticatePeer(Handshake.Hello hello, byte[] expected, byte[] actual) {
-        if (!MessageDigest.isEqual(expected, actual)) {
+    private void authenticatePeer(Handshake.Hello hello, @Nullable Principal principal) {
+        if (principal == null) {
             rejectHandshake(describeWrongToken(hello.role()), true);
             return;
         }
         RemotePeer peer = hello.role() == Role.NODE && hello.nodeId() != 0 && hello.targetNodeId() != 0
                 ? loop.getNodePeer(hello.nodeId(), hello.loopIndex())
-                : new RemotePeer(loop, hello.role(), hello.role() == Role.NODE ? hello.nodeId() : 0, 0);
+                : new RemotePeer(loop, principal, hello.role() == Role.NODE ? hello.nodeId() : 0, 0);
         sendFrame(HANDSHAKE_TYPE, Handshake.CODEC.encode(new Handshake.Accepted(self.id())));
         completeHandshake(peer);
         peer.attachConnection(this);

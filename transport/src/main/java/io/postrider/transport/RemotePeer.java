@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ final class RemotePeer implements Peer {
     private static final long MIN_SWITCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final TransportLoop loop;
-    private final Role role;
+    private final Principal principal;
     private final int loopSelector;
     private long nodeId;
     private @Nullable NodeInfo address;
@@ -29,9 +30,9 @@ final class RemotePeer implements Peer {
     private long nextAttemptNanos = System.nanoTime();
     private long switchNanos = System.nanoTime();
 
-    RemotePeer(TransportLoop loop, Role role, long nodeId, int loopSelector) {
+    RemotePeer(TransportLoop loop, Principal principal, long nodeId, int loopSelector) {
         this.loop = loop;
-        this.role = role;
+        this.principal = principal;
         this.nodeId = nodeId;
         this.loopSelector = loopSelector;
     }
@@ -56,7 +57,12 @@ final class RemotePeer implements Peer {
 
     @Override
     public Role getRole() {
-        return role;
+        return principal.role();
+    }
+
+    @Override
+    public Principal getPrincipal() {
+        return principal;
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.ref.WeakReference;
@@ -210,7 +211,7 @@ public final class TransportLoop implements EventLoop, Network {
         WeakReference<RemotePeer> reference = peers.get(key);
         RemotePeer peer = reference == null ? null : reference.get();
         if (peer == null) {
-            peer = new RemotePeer(this, Role.NODE, key.nodeId(), key.loopSelector());
+            peer = new RemotePeer(this, Principal.NODE, key.nodeId(), key.loopSelector());
             peers.put(key, new WeakReference<>(peer));
         }
         return peer;

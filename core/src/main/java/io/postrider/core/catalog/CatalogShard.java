@@ -99,6 +99,11 @@ public final class CatalogShard implements ShardService {
                 enqueueUpdate(
                         join, () -> responder.accept(completeJoin(join.node().id())));
             case ClusterRequest.PutController put -> putController(put, responder);
+            case ClusterRequest.AddTokens add -> addTokens(add, responder);
+            case ClusterRequest.ListTokens list ->
+                getLog().confirmLeadership(() -> responder.accept(
+                        new ClusterResponse.Tokens(state.getTokens().readPage(list.fromId()))));
+            case ClusterRequest.RevokeTokens revoke -> revokeTokens(revoke, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
             case ClusterRequest.ReportMembership _, ClusterRequest.RecreateShard _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
@@ -171,6 +176,27 @@ public final class CatalogShard implements ShardService {
                             + MAX_CONTROLLER_CHARACTERS);
         }
         return context.validator().validateController(request.source());
+    }
+
+    private void addTokens(ClusterRequest.AddTokens request, Consumer<Response> responder) {
+        Failure refusal = state.getTokens().checkAddition(request.tokens());
+        refusal = refusal != null ? refusal : context.pages().getHeapBudget().checkSpace();
+        if (refusal != null) {
+            responder.accept(refusal);
+        } else {
+            enqueueUpdate(request, () -> responder.accept(Response.DONE));
+        }
+    }
+
+    private void revokeTokens(ClusterRequest.RevokeTokens request, Consumer<Response> responder) {
+        Failure refusal = state.getTokens().checkRevocation(request.tokenIds());
+        AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
+        if (refusal != null) {
+            responder.accept(refusal);
+        } else {
+            enqueueUpdate(
+                    request, () -> new RevocationRollout(context.loop(), state, termPublisher, responder).start());
+        }
     }
 
     private void drainNodes(ClusterRequest.DrainNodes request, Consumer<Response> responder) {

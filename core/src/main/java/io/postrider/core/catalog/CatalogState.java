@@ -10,6 +10,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology.NodeEntry;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.runtime.DeviceToken;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class CatalogState {
     private final Map<String, Controller> controllers = new TreeMap<>();
     private final Map<Long, Set<Integer>> shardIdsByNode = new HashMap<>();
     private final Set<Integer> abandonedShardIds = new TreeSet<>();
+    private final TokenTable tokens = new TokenTable();
     private final LongConsumer assignmentListener;
     private FailureDomain failureDomain = FailureDomain.MACHINE;
     private long term;
@@ -48,7 +50,7 @@ final class CatalogState {
     private long controllerVersion;
     private int nextShardId = ShardIds.FIRST_DATA_SHARD;
 
-    sealed interface Part permits Header, ControllerPart, NodeRecord, ShardRecord {}
+    sealed interface Part permits Header, ControllerPart, TokenPart, Revocations, NodeRecord, ShardRecord {}
 
     @Tag(1)
     record Header(
@@ -62,6 +64,12 @@ final class CatalogState {
 
     @Tag(2)
     record ControllerPart(Controller controller) implements Part {}
+
+    @Tag(20)
+    record TokenPart(DeviceToken token) implements Part {}
+
+    @Tag(21)
+    record Revocations(List<Long> tokenIds, long controllerVersion) implements Part {}
 
     /** {@code assignmentListener} receives the id of each node whose assignment changes, in the middle of a command. */
     CatalogState(LongConsumer assignmentListener) {
@@ -231,7 +239,18 @@ final class CatalogState {
     }
 
     ControllerSet getControllers() {
-        return new ControllerSet(controllerVersion, List.copyOf(controllers.values()));
+        return new ControllerSet(controllerVersion, List.copyOf(controllers.values()), tokens.copyRevokedIds());
+    }
+
+    TokenTable getTokens() {
+        return tokens;
+    }
+
+    void revokeTokens(List<Long> tokenIds) {
+        if (tokens.revokeTokens(tokenIds)) {
+            controllerVersion = version;
+            invalidateAllAssignments();
+        }
     }
 
     void putController(String site, @Nullable String source, long baseVersion) {
@@ -261,6 +280,8 @@ final class CatalogState {
         parts.add(
                 new Header(failureDomain, term, version, topologyVersion, nextShardId, List.copyOf(abandonedShardIds)));
         controllers.values().forEach(controller -> parts.add(new ControllerPart(controller)));
+        tokens.listTokens().forEach(token -> parts.add(new TokenPart(token)));
+        parts.add(new Revocations(tokens.copyRevokedIds(), controllerVersion));
         parts.addAll(nodes.values());
         parts.addAll(shards.values());
         return RecordSnapshots.createSource(PART_CODEC, parts.iterator(), chunkBytes, () -> {});
@@ -275,6 +296,11 @@ final class CatalogState {
                 case ControllerPart(Controller controller) -> {
                     controllers.put(controller.site(), controller);
                     controllerVersion = Math.max(controllerVersion, controller.version());
+                }
+                case TokenPart(DeviceToken token) -> tokens.addToken(token);
+                case Revocations revocations -> {
+                    tokens.revokeTokens(revocations.tokenIds());
+                    controllerVersion = revocations.controllerVersion();
                 }
                 case Header header -> {
                     failureDomain = header.failureDomain();

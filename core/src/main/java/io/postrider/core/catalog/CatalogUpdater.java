@@ -94,9 +94,14 @@ final class CatalogUpdater {
             case ClusterRequest.ReportMembership report -> updateMembership(report.membership());
             case ClusterRequest.RecreateShard recreation ->
                 needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
+            case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
+            case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.PutController put -> state.putController(put.site(), put.source(), put.baseVersion());
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
-            case ClusterRequest.GetPlan _, ClusterRequest.ReadTopology _, ClusterRequest.GetControllers _ -> {}
+            case ClusterRequest.GetPlan _,
+                    ClusterRequest.ListTokens _,
+                    ClusterRequest.ReadTopology _,
+                    ClusterRequest.GetControllers _ -> {}
         }
     }
 

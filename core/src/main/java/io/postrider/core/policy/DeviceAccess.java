@@ -44,13 +44,18 @@ public final class DeviceAccess {
             case Operation.Locate _ -> null;
             case Operation.OpenChannel _, Operation.GetChannel _, Operation.CloseChannel _ ->
                 checkSend(principal, mailbox);
-            default -> checkPatterns(principal.token(), DeviceToken::subscribe, "subscribe", mailbox);
+            default -> checkSubscribe(principal, mailbox);
         };
     }
 
     /** Returns null if the patterns of {@code principal} permit sending to {@code mailbox}. */
     public static @Nullable Failure checkSend(Principal principal, String mailbox) {
         return checkPatterns(principal.token(), DeviceToken::send, "send", mailbox);
+    }
+
+    /** Returns null if the patterns of {@code principal} permit reading {@code mailbox}. */
+    public static @Nullable Failure checkSubscribe(Principal principal, String mailbox) {
+        return checkPatterns(principal.token(), DeviceToken::subscribe, "subscribe", mailbox);
     }
 
     private static @Nullable Failure checkPatterns(

@@ -3,9 +3,9 @@ package io.postrider.protocol.cluster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster and site controllers as of a catalog version. */
-public record ControllerSet(long version, List<Controller> controllers) {
-    public static final ControllerSet EMPTY = new ControllerSet(0, List.of());
+/** The cluster and site controllers and the revoked device tokens as of a catalog version. */
+public record ControllerSet(long version, List<Controller> controllers, List<Long> revokedTokenIds) {
+    public static final ControllerSet EMPTY = new ControllerSet(0, List.of(), List.of());
 
     /** The value of {@code site} for the cluster's controller. */
     public static final String CLUSTER_SCOPE = "";

@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
@@ -21,6 +22,7 @@ public sealed interface ClusterRequest extends Request {
         return switch (this) {
             case Ping _, GetTopology _, Relay _ -> Role.DEVICE;
             case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
+            case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
             case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -136,4 +138,16 @@ public sealed interface ClusterRequest extends Request {
     /** From a slow leader to a follower. Answered with the {@code CommitLatency} that the shard would have without the leader. */
     @Tag(113)
     record EstimateCommitLatency() implements ClusterRequest {}
+
+    /** Lists new device tokens, and is answered with {@code Done}. */
+    @Tag(110)
+    record AddTokens(List<DeviceToken> tokens) implements CatalogRequest {}
+
+    /** Answered with {@code Tokens}: a page of the valid tokens from {@code fromId}, which is empty after the last. */
+    @Tag(111)
+    record ListTokens(long fromId) implements CatalogRequest {}
+
+    /** Answered with {@code Revoked}. */
+    @Tag(112)
+    record RevokeTokens(List<Long> tokenIds) implements CatalogRequest {}
 }

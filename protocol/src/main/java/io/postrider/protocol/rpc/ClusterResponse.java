@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.runtime.DeviceToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,4 +56,11 @@ public sealed interface ClusterResponse extends Response {
 
     @Tag(111)
     record CommitLatency(int latencyMs) implements ClusterResponse {}
+
+    @Tag(110)
+    record Tokens(List<DeviceToken> tokens) implements ClusterResponse {}
+
+    /** The other nodes refuse the tokens. These do so once they reach the catalog. */
+    @Tag(111)
+    record Revoked(List<String> unconfirmedNodes) implements ClusterResponse {}
 }

@@ -2,15 +2,21 @@ package io.postrider.server.node;
 
 import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Principal;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The process's copy of the cluster and site controllers, saved on disk. It is current while its lease lasts, and the
@@ -29,7 +35,7 @@ final class ControllerCache {
     private volatile Lease lease;
     private long requiredVersion;
 
-    private record Copy(ControllerSet controllers, Map<String, String> sourcesBySite) {}
+    private record Copy(ControllerSet controllers, Map<String, String> sourcesBySite, LongSet revokedTokenIds) {}
 
     private record Lease(long renewAtNs, long expiresAtNs) {
         boolean isValidAt(long timeNs) {
@@ -41,13 +47,24 @@ final class ControllerCache {
         this.catalog = catalog;
         loop = environment.loop();
         file = new StateFile<>(environment, "controllers", CODEC);
-        copy = indexSources(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
+        copy = createCopy(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
         lease = new Lease(loop.getNanoTime(), loop.getNanoTime());
         refresher = new CacheRefresher(loop, this::renewLease, () -> getVersion() < requiredVersion);
     }
 
     long getVersion() {
         return copy.controllers().version();
+    }
+
+    /** Returns null unless {@code principal} holds a revoked token. It needs no lease, so that no send waits for the catalog. */
+    @Nullable
+    Failure checkRevocation(Principal principal) {
+        DeviceToken token = principal.token();
+        return token != null && copy.revokedTokenIds().contains(token.id())
+                ? new Failure(
+                        ErrorCode.UNAUTHORIZED,
+                        "token '" + token.name() + "' with id " + token.formatId() + " is revoked")
+                : null;
     }
 
     Map<String, String> getSourcesBySite() {
@@ -120,11 +137,11 @@ final class ControllerCache {
     }
 
     private void replaceCopy(ControllerSet controllers) {
-        copy = indexSources(controllers);
+        copy = createCopy(controllers);
         file.writeValue(controllers);
     }
 
-    private static Copy indexSources(ControllerSet controllers) {
+    private static Copy createCopy(ControllerSet controllers) {
         Map<String, String> sourcesBySite = new HashMap<>();
         for (ControllerSet.Controller controller : controllers.controllers()) {
             String source = controller.source();
@@ -132,6 +149,6 @@ final class ControllerCache {
                 sourcesBySite.put(controller.site(), source);
             }
         }
-        return new Copy(controllers, sourcesBySite);
+        return new Copy(controllers, sourcesBySite, new LongOpenHashSet(controllers.revokedTokenIds()));
     }
 }

@@ -1,6 +1,11 @@
 package io.postrider.server.node;
 
+import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.NodeReport;
+import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.Principal;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -67,5 +72,16 @@ public final class NodeRuntime {
     /** Reports the local replicas. {@code callback} runs on loop 0. */
     public void collectReport(Consumer<NodeReport> callback) {
         loops.executeOnFirst(() -> Objects.requireNonNull(agent).collectReport(true, false, callback));
+    }
+
+    /** Returns null if this node may serve {@code principal}. A node outside the cluster does not learn of revocations. */
+    public @Nullable Failure checkRevocation(Principal principal) {
+        NodeAgent current = agent;
+        Assignment assignment =
+                current == null ? null : current.getRegistration().getAssignment();
+        if (current == null || assignment == null || assignment.entry().state() == Topology.NodeState.RETIRED) {
+            return new Failure(ErrorCode.UNAVAILABLE, "this node is not a member of the cluster");
+        }
+        return current.getControllers().checkRevocation(principal);
     }
 }

@@ -111,8 +111,9 @@ final class RequestDispatcher implements Network.Receiver {
 
     private void dispatchToLeader(int shardId, Request request, Principal principal, Consumer<Response> responder) {
         ShardSupervisor supervisor = loop.findSupervisor(shardId);
-        if (supervisor == null) {
-            responder.accept(createRedirect(shardId));
+        Failure revocation = agent.getControllers().checkRevocation(principal);
+        if (supervisor == null || revocation != null) {
+            responder.accept(revocation != null ? revocation : createRedirect(shardId));
             return;
         }
         if (request instanceof DataRequest) {
