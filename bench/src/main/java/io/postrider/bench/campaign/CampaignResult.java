@@ -42,7 +42,7 @@ public record CampaignResult(PhaseRecord record, Verdicts verdicts, List<DeviceT
     public boolean isSustained() {
         return record.load().isSustained()
                 && verdicts.lateDeviceAlarmCount() == 0
-                && record.moves().refusedCount() * MIN_MOVES_PER_REFUSAL
+                && (record.moves().refusedCount() - record.moves().unreachableCount()) * MIN_MOVES_PER_REFUSAL
                         <= record.moves().durations().getCount();
     }
 

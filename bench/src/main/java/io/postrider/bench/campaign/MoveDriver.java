@@ -12,6 +12,7 @@ import io.postrider.bench.mailbox.MailboxLoad;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ final class MoveDriver {
     private final long[] epochs;
     private final Histogram durations = Latencies.createHistogram();
     private long refusedCount;
+    private long unreachableCount;
 
     MoveDriver(MailboxLoad<?> load) {
         this.load = load;
@@ -79,9 +81,11 @@ final class MoveDriver {
         MoveResult result = new MoveResult(
                 Latencies.copyOf(durations),
                 refusedCount,
+                unreachableCount,
                 hopCounts.values().intStream().max().orElse(0));
         durations.reset();
         refusedCount = 0;
+        unreachableCount = 0;
         return result;
     }
 
@@ -133,8 +137,11 @@ final class MoveDriver {
     private synchronized void recordFailure(String mailbox, Throwable error, boolean measured) {
         if (!(error instanceof PostriderException refusal && refusal.isRetryable())) {
             load.getContext().gate().addViolation("move of " + mailbox + " failed: " + error);
-        } else if (measured && refusedCount++ == 0) {
-            Progress.printLine("first refused move: %s", error);
+        } else if (measured) {
+            unreachableCount += refusal.getCode() == ErrorCode.NO_LIVE_NODE ? 1 : 0;
+            if (refusedCount++ == 0) {
+                Progress.printLine("first refused move: %s", error);
+            }
         }
     }
 }

@@ -4,7 +4,6 @@ import io.postrider.bench.device.SiteRange;
 import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Futures;
 import io.postrider.bench.load.LoadGenerator;
-import io.postrider.bench.load.RunClock;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
@@ -23,7 +22,8 @@ import java.util.stream.IntStream;
 /** Connects a load generator to existing mailboxes: the clients, senders and subscribers of a range of sites. */
 public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseable {
     private static final int POLL_TIMEOUT_MS = 500;
-    private static final long ACKNOWLEDGE_PERIOD_MICROS = RunClock.SECOND;
+    /** Each acknowledgement costs a log entry, so a subscriber sends one only after this many body bytes. */
+    private static final int ACKNOWLEDGE_BYTES = 256 << 10;
 
     private final LoadContext context;
     private final Layout layout;
@@ -63,18 +63,23 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
                 context.client().openSubscription(mailbox, "bench").join();
         return BackgroundTask.start("subscriber of " + mailbox, context.gate(), task -> {
             CompletableFuture<?> acknowledgement = CompletableFuture.completedFuture(null);
-            long nextAcknowledgeMicros = 0;
+            long unacknowledgedBytes = 0;
             while (!task.isStopRequested()) {
                 List<Message> messages = subscription.poll(POLL_TIMEOUT_MS).join();
-                messages.forEach(consumer);
+                for (Message message : messages) {
+                    consumer.accept(message);
+                    unacknowledgedBytes += message.body().bytes().length();
+                }
 
-                if (!messages.isEmpty() && acknowledgement.isDone() && RunClock.getMicros() >= nextAcknowledgeMicros) {
+                if (!messages.isEmpty() && acknowledgement.isDone() && unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
                     acknowledgement.join();
                     acknowledgement =
                             subscription.acknowledge(messages.getLast().offset());
-                    nextAcknowledgeMicros = RunClock.getMicros() + ACKNOWLEDGE_PERIOD_MICROS;
+                    unacknowledgedBytes = 0;
                 }
             }
+            // The client may outlive this run, and an open subscription keeps polling.
+            var _ = subscription.close();
         });
     }
 

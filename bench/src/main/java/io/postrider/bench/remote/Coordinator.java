@@ -64,27 +64,27 @@ public final class Coordinator {
 
     /** Calls {@code beforeLoad} when the set-up is complete. */
     public CampaignResult runCampaign(Report report, Runnable beforeLoad) {
-        deleteCoordinatorMailboxes();
+        // This cancels the run of a coordinator that was killed.
+        deleteMailboxes(RunMailbox.getCoordinatorPrefix(fleetName) + "*").join();
         RunMailbox inbox = new RunMailbox(client, mailbox, Target.ANY);
         try {
             waitForSites("join", joined, inbox, this::inviteProcesses);
             long startMicros = RunClock.getMicros();
             plan.createMailboxes(client, List.of());
-            Futures.joinAll(sendToProcesses(new FleetMessage.Parameters(plan, phase)));
+            Futures.joinAll(sendToProcesses(new FleetMessage.Parameters(mailbox, plan, phase)));
             waitForSites("open their channels", ready, inbox, () -> {});
             report.addFigure("deviceProcessCount", joined.size())
                     .addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
             beforeLoad.run();
             long delayMs = START_DELAY_MS + (long) START_DELAY_PER_PROCESS_MS * joined.size();
-            Futures.joinAll(sendToProcesses(new FleetMessage.StartTime(System.currentTimeMillis() + delayMs)));
+            Futures.joinAll(sendToProcesses(new FleetMessage.StartTime(mailbox, System.currentTimeMillis() + delayMs)));
             Progress.printLine("the load starts in %d ms, with %d s of warm-up", delayMs, phase.getWarmUpSeconds());
-            waitForSites("finish", results.keySet(), inbox, () -> {});
-        } catch (RuntimeException failure) {
-            // A process that misses this is cancelled by the next invitation.
-            Futures.joinAll(sendToProcesses(new FleetMessage.Cancellation()).map(send -> send.handle((_, _) -> true)));
-            throw failure;
+            // Each poll that returns messages costs a log entry for its acknowledgement.
+            waitForSites("finish", results.keySet(), inbox, () -> RunClock.sleepFor(RunClock.SECOND));
+        } finally {
+            // This cancels the processes that still run. If it fails, the next coordinator repeats it.
+            deleteMailboxes(mailbox).handle((_, _) -> true).join();
         }
-        deleteCoordinatorMailboxes();
         report.addFigure("unsustainedProcessCount", listUnsustainedSites().size());
         return CampaignResult.mergeResults(List.copyOf(results.values()), plan, client, gate);
     }
@@ -120,11 +120,8 @@ public final class Coordinator {
                 .map(sites -> RunMailbox.sendMessage(client, RunMailbox.getProcessPrefix(fleetName) + sites, message));
     }
 
-    /** Includes those of coordinators that failed or were killed. */
-    private void deleteCoordinatorMailboxes() {
-        client.withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
-                .deleteMailbox(Selector.of(RunMailbox.getCoordinatorPrefix(fleetName) + "*"), true)
-                .join();
+    private CompletableFuture<?> deleteMailboxes(String glob) {
+        return client.withOptions(CallOptions.DEFAULT.withAllowEmpty(true)).deleteMailbox(Selector.of(glob), true);
     }
 
     /** Reads messages until {@code ranges} covers every site. */

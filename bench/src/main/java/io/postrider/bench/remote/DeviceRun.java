@@ -6,98 +6,124 @@ import io.postrider.bench.campaign.CampaignResult;
 import io.postrider.bench.campaign.PhaseRecord;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.device.SiteRange;
-import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Gate;
 import io.postrider.bench.load.LoadInterval;
 import io.postrider.bench.load.LoadObserver;
-import io.postrider.bench.load.LoadPhase;
+import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
+import io.postrider.bench.load.RunningPhase;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.client.PostriderClient;
+import io.postrider.protocol.client.PostriderException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
-/** One device process's share of one campaign, on its own thread and with new clients. */
-final class DeviceRun implements AutoCloseable {
+/**
+ * One device process's share of one campaign. During the load, its only control traffic is the progress reports, so it
+ * learns that the run is cancelled from the deletion of the coordinator's mailbox.
+ */
+final class DeviceRun implements LoadObserver {
+    /** Spreads the sites' reports, which would otherwise reach one node at the same time. */
+    private static final int REPORT_DELAY_PER_SITE_MS = 10;
+
+    private static final int MAX_REPORT_DELAY_MS = 5000;
+
     private final Path clusterFile;
-    private final String coordinatorMailbox;
+    private final PostriderClient client;
+    private final RunMailbox inbox;
     private final SiteRange sites;
+    private final FleetMessage.Parameters parameters;
     private final Gate gate = new Gate();
-    private final CompletableFuture<Long> startEpochMs = new CompletableFuture<>();
-    private final BackgroundTask task;
+    /** Completes exceptionally if a report is refused. */
+    private final CompletableFuture<Boolean> windowEnd = new CompletableFuture<>();
 
-    DeviceRun(Path clusterFile, String coordinatorMailbox, SiteRange sites, FleetMessage.Parameters parameters) {
+    DeviceRun(
+            Path clusterFile,
+            PostriderClient client,
+            RunMailbox inbox,
+            SiteRange sites,
+            FleetMessage.Parameters parameters) {
         this.clusterFile = clusterFile;
-        this.coordinatorMailbox = coordinatorMailbox;
+        this.client = client;
+        this.inbox = inbox;
         this.sites = sites;
-        task = BackgroundTask.start("campaign", gate, self -> runCampaign(parameters.plan(), parameters.phase(), self));
+        this.parameters = parameters;
     }
 
-    void setStartTime(long epochMs) {
-        startEpochMs.complete(epochMs);
-    }
-
-    /** Ends the load if it is still running, and waits for the thread. */
-    @Override
-    public void close() {
-        task.requestStop();
-        setStartTime(0);
-        task.close();
-    }
-
-    private void runCampaign(CampaignPlan plan, LoadPhase phase, BackgroundTask self) {
-        try (PostriderClient client = PostriderClient.connect(clusterFile)) {
-            try {
-                generateLoad(client, plan, phase, self)
-                        .ifPresent(result -> sendMessage(
-                                        client, new FleetMessage.Finished(sites, result, gate.listViolations()))
-                                .join());
-            } catch (RuntimeException failure) {
-                sendMessage(client, new FleetMessage.Aborted(sites, failure.toString()))
-                        .join();
-                throw failure;
-            }
+    void runCampaign() {
+        try {
+            sendMessage(new FleetMessage.Finished(sites, generateLoad(), gate.listViolations()))
+                    .join();
+            Progress.printLine("finished the run of %s", parameters.coordinatorMailbox());
+        } catch (RuntimeException failure) {
+            Progress.printLine("aborted the run of %s: %s", parameters.coordinatorMailbox(), failure);
+            // This fails if the coordinator has cancelled the run.
+            var _ = sendMessage(new FleetMessage.Aborted(sites, failure.toString()));
         }
     }
 
-    /** Returns nothing if the run was cancelled. */
-    private Optional<CampaignResult> generateLoad(
-            PostriderClient client, CampaignPlan plan, LoadPhase phase, BackgroundTask self) {
+    @Override
+    public int getIntervalSeconds() {
+        return SiteProgress.INTERVAL_SECONDS;
+    }
+
+    @Override
+    public void onInterval(int endSecond, LoadInterval interval) {
+        int delayMs = sites.first() * REPORT_DELAY_PER_SITE_MS % MAX_REPORT_DELAY_MS;
+        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS).execute(() -> {
+            var _ = sendMessage(new FleetMessage.IntervalReport(sites, endSecond, interval))
+                    .whenComplete((_, error) -> {
+                        if (error instanceof PostriderException refusal && !refusal.isRetryable()) {
+                            windowEnd.completeExceptionally(refusal);
+                        }
+                    });
+        });
+    }
+
+    private CampaignResult generateLoad() {
+        CampaignPlan plan = parameters.plan();
         int siteCount = plan.layout().siteCount();
-        long ownRate = (long) phase.rate() * (Math.min(sites.last() + 1, siteCount) - sites.first()) / siteCount;
+        long ownRate =
+                (long) parameters.phase().rate() * (Math.min(sites.last() + 1, siteCount) - sites.first()) / siteCount;
         LoadContext context =
                 new LoadContext(clusterFile, client, BenchCluster.chooseThreadCount(ownRate), plan.seed(), gate);
         try (Campaign campaign = new Campaign(context, plan, sites)) {
-            sendMessage(client, new FleetMessage.Ready(sites)).join();
-            if (!self.sleepFor((startEpochMs.join() - System.currentTimeMillis()) * RunClock.MILLISECOND)) {
-                return Optional.empty();
-            }
-            PhaseRecord record = campaign.runPhase(phase, createReporter(client), running -> {
-                if (!self.sleepUntil(running.getWindowEndMicros())) {
-                    running.endWindow();
-                }
-            });
-            return self.isStopRequested() ? Optional.empty() : Optional.of(campaign.createResult(record));
+            sendMessage(new FleetMessage.Ready(sites)).join();
+            waitUntilStartTime();
+            PhaseRecord record = campaign.runPhase(parameters.phase(), this, this::waitUntilWindowEnds);
+            windowEnd.join();
+            return campaign.createResult(record);
         }
     }
 
-    private LoadObserver createReporter(PostriderClient client) {
-        return new LoadObserver() {
-            @Override
-            public int getIntervalSeconds() {
-                return SiteProgress.INTERVAL_SECONDS;
-            }
-
-            @Override
-            public void onInterval(int endSecond, LoadInterval interval) {
-                // The coordinator names the sites whose reports are missing.
-                var _ = sendMessage(client, new FleetMessage.IntervalReport(sites, endSecond, interval));
-            }
-        };
+    private void waitUntilStartTime() {
+        FleetMessage message = Stream.generate(inbox::peekMessage)
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseThrow();
+        if (!(message instanceof FleetMessage.StartTime start
+                && start.coordinatorMailbox().equals(parameters.coordinatorMailbox()))) {
+            throw new IllegalStateException("received " + message + " instead of the start time");
+        }
+        var _ = inbox.pollMessage();
+        inbox.closeSubscription();
+        RunClock.sleepFor((start.epochMs() - System.currentTimeMillis()) * RunClock.MILLISECOND);
     }
 
-    private CompletableFuture<Void> sendMessage(PostriderClient client, FleetMessage message) {
-        return RunMailbox.sendMessage(client, coordinatorMailbox, message);
+    private void waitUntilWindowEnds(RunningPhase running) {
+        windowEnd
+                .completeOnTimeout(true, running.getWindowEndMicros() - RunClock.getMicros(), TimeUnit.MICROSECONDS)
+                .exceptionally(_ -> {
+                    running.endWindow();
+                    return false;
+                })
+                .join();
+    }
+
+    private CompletableFuture<Void> sendMessage(FleetMessage message) {
+        return RunMailbox.sendMessage(client, parameters.coordinatorMailbox(), message);
     }
 }

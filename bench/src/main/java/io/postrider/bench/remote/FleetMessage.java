@@ -10,13 +10,9 @@ import java.util.List;
 
 /** The data that the coordinator of a campaign and its device processes exchange through mailboxes. */
 public sealed interface FleetMessage {
-    /** To each process: abandon any earlier run, and report to {@code coordinatorMailbox}. */
+    /** To each process: report to {@code coordinatorMailbox}. */
     @Tag(1)
     record Invitation(String coordinatorMailbox) implements FleetMessage {}
-
-    /** To each process: the run has failed. */
-    @Tag(2)
-    record Cancellation() implements FleetMessage {}
 
     /** To the coordinator: a process simulates {@code sites}. */
     @Tag(3)
@@ -24,7 +20,7 @@ public sealed interface FleetMessage {
 
     /** To each process: the mailboxes of {@code plan} exist. */
     @Tag(4)
-    record Parameters(CampaignPlan plan, LoadPhase phase) implements FleetMessage {}
+    record Parameters(String coordinatorMailbox, CampaignPlan plan, LoadPhase phase) implements FleetMessage {}
 
     /** To the coordinator: the channels of {@code sites} are open. */
     @Tag(5)
@@ -32,7 +28,7 @@ public sealed interface FleetMessage {
 
     /** To each process. Latencies do not depend on how well the machines' clocks agree. */
     @Tag(6)
-    record StartTime(long epochMs) implements FleetMessage {}
+    record StartTime(String coordinatorMailbox, long epochMs) implements FleetMessage {}
 
     /** To the coordinator: the interval that ended {@code endSecond} seconds after the start. */
     @Tag(7)

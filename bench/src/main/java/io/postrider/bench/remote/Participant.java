@@ -9,10 +9,8 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import io.postrider.transport.ClusterFile;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /** A device process, which takes part in each campaign that a {@link Coordinator} of its fleet sets up. */
 public final class Participant {
@@ -24,8 +22,6 @@ public final class Participant {
     private final String mailbox;
     private final SiteRange sites;
     private final Target location;
-    private @Nullable String coordinatorMailbox;
-    private @Nullable DeviceRun run;
 
     /** {@code location} is where this process's own mailbox is created. */
     public Participant(Path clusterFile, String fleetName, SiteRange sites, Target location) {
@@ -43,7 +39,7 @@ public final class Participant {
                 RunMailbox inbox = new RunMailbox(client, mailbox, location);
                 Progress.printLine("the devices of sites %s are waiting for a coordinator", sites);
                 while (!Thread.currentThread().isInterrupted()) {
-                    inbox.pollMessages().forEach(message -> handleMessage(client, message));
+                    inbox.pollMessage().ifPresent(message -> handleMessage(client, inbox, message));
                 }
             } catch (PostriderException | CompletionException failure) {
                 Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
@@ -56,30 +52,18 @@ public final class Participant {
                 LockSupport.parkNanos(RETRY_DELAY_MICROS * 1000);
             }
         }
-        cancelRun();
     }
 
-    private void handleMessage(PostriderClient client, FleetMessage message) {
+    private void handleMessage(PostriderClient client, RunMailbox inbox, FleetMessage message) {
         switch (message) {
             case FleetMessage.Invitation(String coordinator) -> {
-                cancelRun();
-                coordinatorMailbox = coordinator;
+                Progress.printLine("joining the run of %s", coordinator);
                 // This fails if the invitation is of a run that ended while this process was down.
                 var _ = RunMailbox.sendMessage(client, coordinator, new FleetMessage.Joined(sites));
             }
-            case FleetMessage.Parameters parameters
-            when coordinatorMailbox != null ->
-                run = new DeviceRun(clusterFile, Objects.requireNonNull(coordinatorMailbox), sites, parameters);
-            case FleetMessage.StartTime(long epochMs)
-            when run != null -> Objects.requireNonNull(run).setStartTime(epochMs);
-            default -> cancelRun();
-        }
-    }
-
-    private void cancelRun() {
-        if (run != null) {
-            run.close();
-            run = null;
+            case FleetMessage.Parameters parameters ->
+                new DeviceRun(clusterFile, client, inbox, sites, parameters).runCampaign();
+            default -> Progress.printLine("ignoring %s outside a run", message);
         }
     }
 }
