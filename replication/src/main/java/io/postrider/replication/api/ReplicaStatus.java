@@ -33,7 +33,7 @@ public record ReplicaStatus(
     /**
      * A leader's view of another member.
      *
-     * @param silenceMs the time since its last response, or since this leader first addressed it
+     * @param silenceMs the time since its last response or append, or since this leader first addressed it
      * @param delay how late it acknowledges entries, beyond {@code baseRoundTripMs}
      * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
      */

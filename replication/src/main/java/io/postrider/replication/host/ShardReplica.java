@@ -287,6 +287,7 @@ final class ShardReplica implements ConsensusListener {
         lag.onLeaderCommitted(log.getTerm(), commitIndex);
         applier.scheduleBatch();
         if (log.getCommittedMembership() != previous) {
+            notifyRemovedMembers(previous);
             onMembershipCommitted();
         }
     }
@@ -359,6 +360,16 @@ final class ShardReplica implements ConsensusListener {
         evictEntries();
         compactor.onApplied(applier.getStateIndex());
         onFollowerProgress();
+    }
+
+    /** They would otherwise find out only after suspecting the leader. */
+    private void notifyRemovedMembers(Membership previous) {
+        Membership committed = log.getCommittedMembership();
+        for (NodeInfo node : previous.listMembers()) {
+            if (proposer != null && !Memberships.isMember(committed, node.id())) {
+                context.send(context.getPeer(node), new Message.StateQuery(0, committed));
+            }
+        }
     }
 
     private void onMembershipCommitted() {

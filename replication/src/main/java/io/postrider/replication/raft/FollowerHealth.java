@@ -81,6 +81,10 @@ public final class FollowerHealth {
         reported = health;
     }
 
+    void setSilenceStart(long timeNanos) {
+        responseNanos = timeNanos;
+    }
+
     void onResponse() {
         responseNanos = context.getLoop().getNanoTime();
         silentTickCount = 0;

@@ -31,6 +31,8 @@ public final class RaftCore {
     private long replicatedIndex;
     private int roundTripMs;
     private int timeoutTicks;
+    private long lastLeaderId;
+    private long lastAppendNanos;
     /** Whether this replica may refuse one pre-vote in order to succeed the last leader itself. */
     private boolean isSuccessor;
 
@@ -161,6 +163,8 @@ public final class RaftCore {
             isSuccessor = isSuccessorOf(sender.getNodeId());
         }
         replicatedIndex = append.replicatedIndex();
+        lastLeaderId = sender.getNodeId();
+        lastAppendNanos = context.getLoop().getNanoTime();
         roundTripMs = append.roundTripMs();
         timeoutTicks = context.getTimeoutTicks(roundTripMs + append.idleDelayMs() / 2);
         baseRoundTrips.addSample(sender.getNodeId(), append.baseRoundTripMs());
@@ -235,6 +239,12 @@ public final class RaftCore {
         isSuccessor = false;
         leaveRole();
         leader = new LeaderRole(context, listener, baseRoundTrips);
+        for (FollowerHealth member : leader.listFollowers()) {
+            if (member.getNode().id() == lastLeaderId) {
+                member.setSilenceStart(lastAppendNanos);
+            }
+        }
+        lastLeaderId = 0;
         listener.onElected(log.getIndex().getLastIndex());
     }
 
