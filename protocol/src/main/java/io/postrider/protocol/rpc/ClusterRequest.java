@@ -140,14 +140,14 @@ public sealed interface ClusterRequest extends Request {
     record EstimateCommitLatency() implements ClusterRequest {}
 
     /** Lists new device tokens, and is answered with {@code Done}. */
-    @Tag(110)
+    @Tag(120)
     record AddTokens(List<DeviceToken> tokens) implements CatalogRequest {}
 
     /** Answered with {@code Tokens}: a page of the valid tokens from {@code fromId}, which is empty after the last. */
-    @Tag(111)
+    @Tag(121)
     record ListTokens(long fromId) implements CatalogRequest {}
 
     /** Answered with {@code Revoked}. */
-    @Tag(112)
+    @Tag(122)
     record RevokeTokens(List<Long> tokenIds) implements CatalogRequest {}
 }
