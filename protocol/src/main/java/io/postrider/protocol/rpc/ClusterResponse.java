@@ -57,10 +57,10 @@ public sealed interface ClusterResponse extends Response {
     @Tag(111)
     record CommitLatency(int latencyMs) implements ClusterResponse {}
 
-    @Tag(110)
+    @Tag(120)
     record Tokens(List<DeviceToken> tokens) implements ClusterResponse {}
 
     /** The other nodes refuse the tokens. These do so once they reach the catalog. */
-    @Tag(111)
+    @Tag(121)
     record Revoked(List<String> unconfirmedNodes) implements ClusterResponse {}
 }
