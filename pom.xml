@@ -89,7 +89,7 @@
         <configuration>
           <environmentVariables>
             <!-- Test processes are short-lived, so optimizing compilers would take most of their CPU time. -->
-            <POSTRIDER_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Dpolyglot.engine.Compilation=false</POSTRIDER_NODE_JAVA_OPTIONS>
+            <POSTRIDER_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</POSTRIDER_NODE_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -47,48 +47,4 @@
       <version>1.10.0</version>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- Node processes load the Graal compiler as a module, so it must stay off the class path. -->
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
-        <executions>
-          <execution>
-            <phase>generate-resources</phase>
-            <goals>
-              <goal>copy</goal>
-            </goals>
-            <configuration>
-              <outputDirectory>${project.build.directory}/graal-compiler</outputDirectory>
-              <stripVersion>true</stripVersion>
-              <artifactItems>
-                <artifactItem>
-                  <groupId>org.graalvm.compiler</groupId>
-                  <artifactId>compiler</artifactId>
-                  <version>${graal.version}</version>
-                </artifactItem>
-                <artifactItem>
-                  <groupId>org.graalvm.truffle</groupId>
-                  <artifactId>truffle-compiler</artifactId>
-                  <version>${graal.version}</version>
-                </artifactItem>
-                <artifactItem>
-                  <groupId>org.graalvm.sdk</groupId>
-                  <artifactId>collections</artifactId>
-                  <version>${graal.version}</version>
-                </artifactItem>
-                <artifactItem>
-                  <groupId>org.graalvm.sdk</groupId>
-                  <artifactId>word</artifactId>
-                  <version>${graal.version}</version>
-                </artifactItem>
-              </artifactItems>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -3,6 +3,8 @@ package io.postrider.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.TaskResult;
+import io.postrider.protocol.value.Values;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,16 @@ class BriefcaseTest {
                     assertThat(failure.completedCount()).isEqualTo(1);
                     assertThat(failure.message()).contains(expected);
                 });
+    }
+
+    @Test
+    void bytesOfABodyAreStoredWithoutTheBufferThatTheyShare() {
+        byte[] content = new byte[100];
+        Arrays.fill(content, (byte) 7);
+        try (TestGroup group = new TestGroup("{ onMessage({ body }, ctx) { ctx.briefcase = body; } }")) {
+            group.commit(new byte[100], content);
+            assertThat(group.encodeBriefcase()).isEqualTo(Values.encode(content));
+        }
     }
 
     @Test

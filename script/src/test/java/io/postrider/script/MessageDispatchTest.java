@@ -16,8 +16,8 @@ import net.jqwik.api.Property;
 
 /** Frequent bodies take a specialized path after a few hundred messages. It must agree with the general decoder. */
 class MessageDispatchTest {
-    /** Raise it to 500 to cover compiled code on a JVM that has the Graal compiler. */
-    private static final int ROUND_COUNT = Integer.getInteger("dispatchRoundCount", 8);
+
+    private static final int ROUND_COUNT = 8;
 
     @Property(tries = 20, seed = "1")
     void handlerSeesEveryBodyUnchanged(@ForAll long seed) {

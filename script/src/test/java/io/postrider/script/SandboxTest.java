@@ -21,6 +21,8 @@ class SandboxTest {
                 "Math.count = 1",
                 "Object.prototype.count = 1",
                 "Array.prototype.push = null",
+                "Array.prototype.constructor = null",
+                "Array.prototype.length = 1",
                 "Object.prototype.toString = null",
                 "Object.getPrototypeOf([].values()).count = 1",
                 "({}).toString.count = 1",

@@ -28,6 +28,8 @@ class ScenarioTest {
                 "controllers",
                 "suspension",
                 "runaway-handlers",
+                "looping-groups",
+                "large-briefcases",
                 "senders",
                 "subscriptions"
             })

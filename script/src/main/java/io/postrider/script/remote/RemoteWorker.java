@@ -10,10 +10,12 @@ import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +169,7 @@ final class RemoteWorker implements HandlerWorker {
             suspectTaskIndex = taskIndex;
             suspectCompletedCount = input.readVarInt();
             if (frame == Frame.ABORTED) {
+                suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
                 abortBatch(input.readString());
             }
         }
@@ -190,7 +193,7 @@ final class RemoteWorker implements HandlerWorker {
             isRunning = true;
             silentSeconds = 0;
             // The worker reports only a long run by itself, so a run that crashes it at once would never be found.
-            boolean announcesTasks = mode == Mode.DEDICATED || (unexplainedCrashCount > 1 && hasRecentCrash());
+            boolean announcesTasks = unexplainedCrashCount > 1 && hasRecentCrash();
             requests.sendBatch(
                     Objects.requireNonNull(socket), batch, isOwnSlot, mode == Mode.PREEMPTIVE, announcesTasks);
             if (!isCheckScheduled) {
@@ -208,6 +211,15 @@ final class RemoteWorker implements HandlerWorker {
             } else if (mode == Mode.DEDICATED) {
                 pool.releaseDedicated(process);
             }
+        }
+
+        /** Returns the index of the task that is blamed if the loads of {@code batch} exhaust the memory. */
+        private int findLargestBriefcase(WorkBatch batch) {
+            return IntStream.range(0, batch.getTaskCount())
+                    .filter(index -> slots.hasEntry(batch.getTask(index).slot))
+                    .boxed()
+                    .max(Comparator.comparingLong(index -> slots.getEntry(batch.getTask(index).slot).byteCount))
+                    .orElse(-1);
         }
 
         private boolean hasRecentCrash() {

@@ -140,10 +140,10 @@ final class RequestWriter {
         if (briefcase == null) {
             commands.writeByte(BriefcaseForm.NONE.ordinal());
         } else if (briefcase instanceof BriefcaseChange.Patch patch && PagedBriefcase.isPaged(patch)) {
-            entry.heapBytes = writePages(patch.keys());
+            entry.byteCount = writePages(patch.keys());
         } else {
             byte[] value = Values.encodeBriefcase(briefcase);
-            entry.heapBytes = value.length;
+            entry.byteCount = value.length;
             entry.value = value.length <= LiveGroup.LARGE_BRIEFCASE_BYTES ? value.clone() : null;
             commands.writeByte(BriefcaseForm.WHOLE.ordinal());
             commands.writeBytes(value);
@@ -163,7 +163,7 @@ final class RequestWriter {
             commands.truncate(0);
             byteCount += bytes.length;
         }
-        return ResultReader.estimateHeapBytes(byteCount, pages.size());
+        return byteCount;
     }
 
     /** The worker keeps what its slots use, so forgetting the numbers frees only what is unused. */

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the results of one connection, and admits the growth of their briefcases. */
 final class ResultReader {
-    /** What a replica's map, key and array add to the bytes of a page. */
-    private static final int PAGE_OVERHEAD_BYTES = 128;
-
     private static final BriefcaseForm[] FORMS = BriefcaseForm.values();
 
     private final SlotTable slots;
@@ -33,10 +30,6 @@ final class ResultReader {
     ResultReader(SlotTable slots, IntConsumer slotUnloader) {
         this.slots = slots;
         this.slotUnloader = slotUnloader;
-    }
-
-    static long estimateHeapBytes(long byteCount, long pageCount) {
-        return byteCount + PAGE_OVERHEAD_BYTES * pageCount;
     }
 
     void readResults(ByteReader input, WorkBatch batch) {
@@ -97,7 +90,7 @@ final class ResultReader {
             byte[] page = input.readBytes();
             pages.add(new BriefcaseChange.KeyChange(key, page.length == 0 ? null : page));
         }
-        resizeBriefcase(entry, estimateHeapBytes(input.readVarLong(), input.readVarLong()));
+        resizeBriefcase(entry, input.readVarLong());
         entry.value = null;
         return pages.isEmpty() ? null : new BriefcaseChange.Patch(form == BriefcaseForm.ALL_PAGES, pages);
     }
@@ -116,8 +109,8 @@ final class ResultReader {
         return new BriefcaseChange.Whole(value);
     }
 
-    private static void resizeBriefcase(SlotTable.Entry entry, long heapBytes) {
-        HeapGuard.checkBriefcaseGrowth(entry.heapBytes, heapBytes);
-        entry.heapBytes = heapBytes;
+    private static void resizeBriefcase(SlotTable.Entry entry, long byteCount) {
+        HeapGuard.checkBriefcaseGrowth(entry.byteCount, byteCount);
+        entry.byteCount = byteCount;
     }
 }

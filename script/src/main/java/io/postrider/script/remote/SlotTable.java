@@ -17,8 +17,8 @@ final class SlotTable {
         final GroupDefinition definition;
         /** A private copy of the committed briefcase, if that is one small value. */
         byte @Nullable [] value;
-        /** The estimated size of the committed briefcase on a replica. */
-        long heapBytes;
+        /** The size of the committed briefcase. */
+        long byteCount;
 
         Entry(GroupDefinition definition) {
             this.definition = definition;

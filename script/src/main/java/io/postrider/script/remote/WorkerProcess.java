@@ -30,6 +30,7 @@ final class WorkerProcess {
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:CICompilerCount=1",
+            "-XX:CompileThresholdScaling=5",
             "-XX:-UsePerfData",
             "-Xlog:disable",
             "-XX:+SuppressFatalErrorMessage",

@@ -70,10 +70,12 @@ final class Isolate implements AutoCloseable {
                 return false;
             }
         });
+        // A sliced string in a briefcase would retain the whole string that it came from.
         V8RuntimeOptions.V8_FLAGS
                 .setAllowNativesSyntax(false)
                 .setMaxOldSpaceSize(options.maxHeapMib())
-                .setCustomFlags("--js-immutable-arraybuffer --max-semi-space-size=8 --no-parallel-scavenge");
+                .setCustomFlags(
+                        "--js-immutable-arraybuffer --max-semi-space-size=8 --no-parallel-scavenge --no-string-slices");
         if (!V8Host.getV8Instance().isLibraryLoaded()) {
             throw new IllegalStateException(
                     "cannot load V8", V8Host.getV8Instance().getLastException());

@@ -79,6 +79,7 @@ final class RunSupervisor {
 
     synchronized void beginRequest(boolean preemptive) {
         control.setWord(ControlBlock.TASK_INDEX, -1);
+        control.setWord(ControlBlock.COMPLETED_COUNT, 0);
         control.setWord(ControlBlock.TICK_COUNT, 0);
         control.setWord(ControlBlock.SLOW_CODE_ID, 0);
         isPreemptive = preemptive;

@@ -72,7 +72,7 @@ public final class WorkerProtocol {
         LOG,
         /** The input of {@link ControlEffects#parseCall}. */
         CONTROL,
-        /** Has a {@link BriefcaseForm}. Pages are followed by the briefcase's byte count and page count. */
+        /** Has a {@link BriefcaseForm}. Pages are followed by the briefcase's byte count. */
         COMMITTED,
         UNCOMMITTED,
         DEFERRED,

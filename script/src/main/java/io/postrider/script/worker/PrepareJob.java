@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a definition, and runs sample messages so that its code is warm before a mailbox depends on it. */
 final class PrepareJob implements Job {
     private static final long MAX_WARM_UP_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** Enough for the JVM to compile the parts of the interpreter that the code needs. */
+    /** Enough for the JVM to compile the code. */
     private static final int WARM_UP_RUN_COUNT = 20_000;
 
     private final GroupDefinition definition;

@@ -89,29 +89,30 @@ function allowShadowing(prototype, keys) {
 }
 
 /**
- * V8 leaves its fast paths for all arrays if Object.prototype or Array.prototype is frozen, or if
- * Array.prototype.constructor is redefined. So that one property stays writable; see `checkIntrinsics`.
+ * V8 leaves its fast paths for all arrays if Object.prototype or Array.prototype is frozen, or if one of their properties
+ * is made read-only in place. Three properties cannot be replaced either, so they stay writable; see `checkIntrinsics`.
  * @param {object} object
  */
 function makeImmutable(object) {
   if (object === Array.prototype) {
     for (const key of Reflect.ownKeys(object)) {
-      const isData = 'value' in (Object.getOwnPropertyDescriptor(object, key) ?? {});
-      if (isData && key !== 'constructor') Object.defineProperty(object, key, { writable: false });
+      const { value, writable } = Object.getOwnPropertyDescriptor(object, key) ?? {};
+      if (!writable || key === 'constructor' || key === 'length' || key === Symbol.iterator) continue;
+      Reflect.deleteProperty(object, key);
+      Object.defineProperty(object, key, { value });
     }
-    // A deletion makes V8 restore the prototype's fast layout.
-    defineValue(object, 'temporary', 0);
-    Reflect.deleteProperty(object, 'temporary');
   }
   if (object === Array.prototype || object === Object.prototype) Object.seal(object);
   else Object.freeze(object);
 }
 
-/** Throws, after it has reverted the change, if a run has assigned the one writable property of the built-ins. */
+/** Throws, after it has reverted the change, if a run has assigned a writable property of Array.prototype. */
 export function checkIntrinsics() {
-  if (Array.prototype.constructor === Array) return;
-  Array.prototype.constructor = Array;
-  throw new TypeError('Array.prototype.constructor is read-only');
+  const { prototype } = Array;
+  if (prototype.constructor === Array && prototype[Symbol.iterator] === prototype.values && prototype.length === 0)
+    return;
+  Object.assign(prototype, { constructor: Array, [Symbol.iterator]: prototype.values, length: 0 });
+  throw new TypeError('Array.prototype is read-only');
 }
 
 export function restrictGlobals() {

@@ -11,6 +11,7 @@ import { resetEncoders, Slot } from './slot.js';
 
 const HEADER_BYTES = 24;
 const TASK_BYTES = 24;
+const PREFETCH_TASK_COUNT = 128;
 const MAX_FAILURE_LENGTH = 4096;
 /** A batch starts no task after this many time slices of a task. */
 const BATCH_SLICE_COUNT = 2;
@@ -39,6 +40,8 @@ const batch = {
   recordsPosition: 0,
   /** The end of the results of the tasks before the current one. */
   resultsEnd: 0,
+  /** Never read. Writing it keeps the compiler from removing the loads that prefetch briefcases. */
+  prefetchChecksum: 0,
 };
 
 /** @param {BodyDecoder} input */
@@ -47,6 +50,7 @@ function applyCommand(input) {
   if (command === Command.LOAD || command === Command.UNLOAD) {
     const index = input.readVarInt();
     while (slots.length <= index) slots.push(null);
+    slots[index]?.closeBriefcase();
     slots[index] = command === Command.LOAD ? new Slot(definitions[input.readVarInt()], input.readString()) : null;
     slots[index]?.loadBriefcase(input);
   } else if (command === Command.DEFINITION) {
@@ -139,13 +143,33 @@ function failTask(thrown) {
   abortTask(Item.FAILED, message, stack);
 }
 
+/** Most slots and briefcases are not in the processor's cache. In short loops, their misses overlap. @param {number} firstIndex */
+function prefetchBriefcases(firstIndex) {
+  const { view } = batch.input;
+  const endPosition = HEADER_BYTES + TASK_BYTES * Math.min(batch.taskCount, firstIndex + PREFETCH_TASK_COUNT);
+  let checksum = 0;
+  for (let depth = 0; depth < 2; depth++) {
+    for (let position = HEADER_BYTES + TASK_BYTES * firstIndex; position < endPosition; position += TASK_BYTES) {
+      const slot = findSlot(view.getInt32(position, true));
+      if (slot !== null && (depth === 0 ? slot.isOpen : typeof slot.briefcase === 'string')) checksum++;
+    }
+  }
+  batch.prefetchChecksum = checksum;
+}
+
+/** @param {number} index */
+function findSlot(index) {
+  return index >= 0 && index < slots.length ? slots[index] : null;
+}
+
 /** Runs the tasks from the current one, and returns the size of the results. */
 function runRemainingTasks() {
   const { view } = batch.input;
   for (let taskIndex = words[TASK_INDEX]; taskIndex < batch.taskCount; taskIndex++) {
     const taskPosition = HEADER_BYTES + TASK_BYTES * taskIndex;
     const slotIndex = view.getInt32(taskPosition, true);
-    const slot = slotIndex >= 0 && slotIndex < slots.length ? slots[slotIndex] : null;
+    const slot = findSlot(slotIndex);
+    if (taskIndex % PREFETCH_TASK_COUNT === 0) prefetchBriefcases(taskIndex);
     words[COMPLETED_COUNT] = 0;
     if (slot === null) {
       if (slotIndex >= 0) writeResult(Item.EVICTED);

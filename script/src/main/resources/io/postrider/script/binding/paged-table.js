@@ -1,7 +1,7 @@
 import { getIntegrity } from './briefcase-encoder.js';
 import { attachTable, NativeMap } from './collections.js';
 import { callUntimed } from './control.js';
-import { Attribute, defineValue, Integrity, isObject, Tag } from './format.js';
+import { Attribute, defineValue, isObject, Tag } from './format.js';
 import { LazyChain } from './page.js';
 import { LazyTraps, NativeProxy, parseIndex } from './traps.js';
 

@@ -9,6 +9,12 @@ import { BriefcaseForm, output } from './protocol.js';
 /** @import { Decoder } from './decoder.js' */
 /** @import { Definition } from './definitions.js' */
 
+/** A smaller briefcase always stays decoded, because its encoded form would save little. */
+const MAX_UNCOUNTED_BYTES = 256;
+/** The encoded size of the other briefcases that stay decoded. Decoding can multiply it by 50. */
+const MAX_DECODED_BYTES = 2 << 20;
+let decodedBytes = 0;
+
 const TOO_LARGE = Symbol('too large');
 
 /** Stops as soon as the briefcase proves too large for one value. */
@@ -28,6 +34,8 @@ export class Slot {
   /** @type {any} */
   briefcase = null;
   isOpen = false;
+  /** The share of this slot in `decodedBytes`. */
+  countedBytes = 0;
   /** @type {Uint8Array | null} A briefcase that was loaded as one value, until a run needs it. */
   encoded = null;
   /** @type {PageStore | null} */
@@ -66,8 +74,7 @@ export class Slot {
     output.writeByte(this.store === null ? BriefcaseForm.ALL_PAGES : BriefcaseForm.CHANGED_PAGES);
     this.store ??= new PageStore(this.definition);
     this.store.commit(this.briefcase, pageEncoder, output);
-    output.writeVarInt(this.store.byteCount);
-    output.writeVarInt(this.store.pages.size);
+    output.writeVarInt(this.store.valueBytes);
     this.closeBriefcase();
   }
 
@@ -85,7 +92,12 @@ export class Slot {
     }
     output.bytes[start] = BriefcaseForm.WHOLE;
     output.view.setInt32(start + 1, output.position - wholeEncoder.start, true);
-    if (this.store !== null || wholeEncoder.hasPooledBytes) {
+    this.countBytes(output.position - wholeEncoder.start);
+    if (
+      this.store !== null ||
+      wholeEncoder.hasPooledBytes ||
+      (this.countedBytes > 0 && decodedBytes > MAX_DECODED_BYTES)
+    ) {
       this.store = null;
       this.encoded = output.bytes.slice(wholeEncoder.start, output.position);
       this.closeBriefcase();
@@ -93,7 +105,15 @@ export class Slot {
     return true;
   }
 
+  /** @param {number} byteCount */
+  countBytes(byteCount) {
+    const countedBytes = byteCount > MAX_UNCOUNTED_BYTES ? byteCount : 0;
+    decodedBytes += countedBytes - this.countedBytes;
+    this.countedBytes = countedBytes;
+  }
+
   closeBriefcase() {
+    this.countBytes(0);
     this.briefcase = null;
     this.isOpen = false;
   }
