@@ -37,12 +37,14 @@ public final class DeletionRules {
                         "subscription '" + subscription.name() + "' has not acknowledged");
             }
         }
-        return hasMessageFrom(mailbox, mailbox.getStartOffset())
+        return hasRetainedMessage(mailbox)
                 ? describeUnreadMessages(mailbox, mailbox.getStartOffset(), "no group or subscription has received")
                 : null;
     }
 
-    private static boolean hasMessageFrom(Mailbox mailbox, long offset) {
+    static boolean hasRetainedMessage(Mailbox mailbox) { return hasMessageFrom(mailbox, mailbox.getStartOffset()); }
+
+private static boolean hasMessageFrom(Mailbox mailbox, long offset) {
         return mailbox.inbox.findMessage(offset) < mailbox.inbox.getNextOffset();
     }
 
