@@ -42,9 +42,11 @@ public final class DeletionRules {
                 : null;
     }
 
-    static boolean hasRetainedMessage(Mailbox mailbox) { return hasMessageFrom(mailbox, mailbox.getStartOffset()); }
+    static boolean hasRetainedMessage(Mailbox mailbox) {
+        return hasMessageFrom(mailbox, mailbox.getStartOffset());
+    }
 
-private static boolean hasMessageFrom(Mailbox mailbox, long offset) {
+    private static boolean hasMessageFrom(Mailbox mailbox, long offset) {
         return mailbox.inbox.findMessage(offset) < mailbox.inbox.getNextOffset();
     }
 

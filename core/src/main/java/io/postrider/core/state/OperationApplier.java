@@ -115,8 +115,9 @@ final class OperationApplier {
     private @Nullable OperationResult deleteMailbox(Mailbox mailbox, Operation.Delete delete, RequestId requestId) {
         boolean isChecked = !requestId.equals(RequestId.NONE);
         // A mailbox that deletes itself has no caller who could try again, so its deletion begins and then waits.
-// It could not wait for a future group, because a mailbox that is being deleted refuses an attach.
-        boolean isRefusable = mailbox.findSuspendedGroup() != null || (isChecked && (delete.awaitResult() || DeletionRules.hasRetainedMessage(mailbox)));
+        // It could not wait for a future group, because a mailbox that is being deleted refuses an attach.
+        boolean isRefusable = mailbox.findSuspendedGroup() != null
+                || (isChecked && (delete.awaitResult() || DeletionRules.hasRetainedMessage(mailbox)));
         Failure obstacle = isRefusable && !delete.force() ? DeletionRules.findObstacle(mailbox) : null;
         if (obstacle != null) {
             return obstacle;

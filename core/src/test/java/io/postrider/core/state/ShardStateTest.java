@@ -96,19 +96,20 @@ class ShardStateTest {
     }
 
     @Test
-void selfDeletionWaitsForASubscriberButIsRefusedForRetainedMessages() {
-Mailbox mailbox = shard.createMailbox(1);
-shard.append(1, 1, 1);
-Operation delete = new Operation.Delete(false, false);
-assertThat(((Failure) shard.execute(1, delete)).code()).isEqualTo(ErrorCode.UNREAD_MESSAGES);
-assertThat(mailbox.deleting).isFalse();
-shard.execute(1, new Operation.OpenSubscription("reader", false));
-shard.execute(1, delete);
-assertThat(shard.state.findMailbox(1).deleting).isTrue();
-shard.execute(1, new Operation.DeleteSubscription("reader"));
-assertThat(shard.state.findMailbox(1)).isNull(); }
+    void selfDeletionWaitsForASubscriberButIsRefusedForRetainedMessages() {
+        Mailbox mailbox = shard.createMailbox(1);
+        shard.append(1, 1, 1);
+        Operation delete = new Operation.Delete(false, false);
+        assertThat(((Failure) shard.execute(1, delete)).code()).isEqualTo(ErrorCode.UNREAD_MESSAGES);
+        assertThat(mailbox.deleting).isFalse();
+        shard.execute(1, new Operation.OpenSubscription("reader", false));
+        shard.execute(1, delete);
+        assertThat(shard.state.findMailbox(1).deleting).isTrue();
+        shard.execute(1, new Operation.DeleteSubscription("reader"));
+        assertThat(shard.state.findMailbox(1)).isNull();
+    }
 
-@Test
+    @Test
     void snapshotExcludesChangesAfterItsStart() {
         for (int mailboxId = 1; mailboxId <= 20; mailboxId++) {
             shard.commit(
