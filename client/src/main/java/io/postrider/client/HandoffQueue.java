@@ -63,6 +63,7 @@ final class HandoffQueue {
                 segment = spareSegments.isEmpty() || recordBytes > SEGMENT_BYTES
                         ? new Segment(Math.max(recordBytes, SEGMENT_BYTES))
                         : spareSegments.removeLast();
+                segment.startedAtNs = loop.getNanoTime();
                 segments.addLast(segment);
             }
             segment.addMessage(channel, body, offset, length);
@@ -111,7 +112,9 @@ final class HandoffQueue {
             }
         }
         for (Segment segment : drained) {
+            batchClock.handoffWaitNs = loop.getNanoTime() - segment.startedAtNs;
             segment.deliverMessages();
+            batchClock.handoffWaitNs = 0;
             synchronized (lock) {
                 if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length == SEGMENT_BYTES) {
                     spareSegments.addLast(segment);
@@ -167,6 +170,7 @@ final class HandoffQueue {
 
     private static final class Segment {
         private final ByteWriter bytes;
+        private long startedAtNs;
         private List<Channel> channels = new ArrayList<>();
 
         @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.

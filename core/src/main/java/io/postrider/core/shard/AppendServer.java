@@ -10,6 +10,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.StageLatency.Stage;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DataResponse.RunRefusal;
@@ -50,7 +51,12 @@ final class AppendServer {
     private long queuedBytes;
 
     private record Batch(
-            Slice runs, Principal principal, Consumer<Response> responder, long arrivalMs, long arrivalNs) {}
+            Slice runs,
+            Principal principal,
+            boolean isUrgent,
+            Consumer<Response> responder,
+            long arrivalMs,
+            long arrivalNs) {}
 
     AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
@@ -61,19 +67,22 @@ final class AppendServer {
         admission = new DeferredTask(leadership, 1, this::admitBatches);
     }
 
-    void onAppend(Slice runs, Principal principal, Consumer<Response> responder) {
+    void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+        Slice runs = append.runs();
+        boolean isUrgent = append.isUrgent() || principal.role() == Role.NODE;
         Failure failure = validateRuns(runs);
         if (failure != null) {
             responder.accept(failure);
         } else {
-            moves.admitOrHold(runs, () -> enqueueBatch(runs, principal, responder));
+            moves.admitOrHold(runs, () -> enqueueBatch(runs, principal, isUrgent, responder));
         }
     }
 
-    private void enqueueBatch(Slice runs, Principal principal, Consumer<Response> responder) {
+    private void enqueueBatch(Slice runs, Principal principal, boolean isUrgent, Consumer<Response> responder) {
         Batch batch = new Batch(
                 runs,
                 principal,
+                isUrgent,
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
@@ -123,7 +132,7 @@ final class AppendServer {
             } else if (moves.throttledMailboxIds.isEmpty()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
                     && !hasDepartedMailbox(batch.runs())) {
-                proposeRuns(batch.runs(), batch.principal(), batch.responder());
+                proposeRuns(batch.runs(), batch, batch.responder());
             } else {
                 proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
             }
@@ -179,12 +188,13 @@ final class AppendServer {
         return moves.throttledMailboxIds.contains(mailboxId) ? Reason.THROTTLED : null;
     }
 
-    private void proposeRuns(Slice runs, Principal principal, Consumer<Response> responder) {
+    private void proposeRuns(Slice runs, Batch batch, Consumer<Response> responder) {
         leadership.counters.acceptedBytes += runs.length();
         List<Integer> destinations = moves.listDestinations(runs);
         leadership.entries.proposeMessages(
                 runs,
-                principal,
+                batch.principal(),
+                batch.isUrgent(),
                 destinations.isEmpty()
                         ? responder
                         : response -> responder.accept(new DataResponse.Appended(
@@ -221,7 +231,7 @@ final class AppendServer {
             batch.responder().accept(new DataResponse.Appended(refusals));
             return;
         }
-        proposeRuns(admitted.toSlice(), batch.principal(), response -> {
+        proposeRuns(admitted.toSlice(), batch, response -> {
             for (RunRefusal refusal : ((DataResponse.Appended) response).refusals()) {
                 refusals.add(new RunRefusal(
                         admittedIndexes.getInt(refusal.runIndex()),

@@ -67,13 +67,13 @@ final class EntryBuffer {
         requestEntry(false);
     }
 
-    void proposeMessages(Slice runs, Principal principal, Consumer<Response> callback) {
+    void proposeMessages(Slice runs, Principal principal, boolean isBatchUrgent, Consumer<Response> callback) {
         addCommand(
                 new Command.AppendRuns(runs, principal.role() == Role.DEVICE ? principal.getName() : ""),
                 runs.length(),
                 callback);
         messageBytes += runs.length();
-        requestEntry(principal.role() == Role.NODE || pacer.justifiesEntry(messageBytes));
+        requestEntry(isBatchUrgent || pacer.justifiesEntry(messageBytes));
     }
 
     void onEntryApplied(long elapsedNs) {

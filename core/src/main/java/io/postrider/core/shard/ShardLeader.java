@@ -119,7 +119,7 @@ final class ShardLeader implements ShardListener {
             return;
         }
         switch (request) {
-            case DataRequest.Append append -> appends.onAppend(append.runs(), principal, responder);
+            case DataRequest.Append append -> appends.onAppend(append, principal, responder);
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace _ ->

@@ -16,9 +16,10 @@ public sealed interface DataRequest extends Request {
      *
      * @param runs consecutive runs in the {@link MessageRun} layout
      * @param waitMicros how long the sender has held the oldest of the messages
+     * @param isUrgent whether the messages are repeated or flushed, and so must not wait for those of other senders
      */
     @Tag(1)
-    record Append(Slice runs, long waitMicros) implements DataRequest {}
+    record Append(Slice runs, long waitMicros, boolean isUrgent) implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

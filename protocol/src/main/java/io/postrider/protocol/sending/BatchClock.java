@@ -15,6 +15,9 @@ public final class BatchClock {
     private static final long MAX_INTERVAL_NS = 1L << 24;
     private static final int CLIENT_ROUND_TRIP_COUNT = 4;
 
+    /** While a client passes messages of its producer threads to their channels, how long the oldest has waited. */
+    public long handoffWaitNs;
+
     private final EventLoop loop;
     private final int roundTripCount;
     private final long wallClockOffsetNs;

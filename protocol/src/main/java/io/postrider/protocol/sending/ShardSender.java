@@ -59,7 +59,7 @@ final class ShardSender {
     void enqueueChannel(SendChannel channel) {
         readyChannels.add(channel);
         if (readyChannels.size() == 1) {
-            firstReadyAtNs = context.loop.getNanoTime();
+            firstReadyAtNs = context.loop.getNanoTime() - context.batchClock.handoffWaitNs;
             scheduleFlush();
         }
     }
@@ -166,7 +166,8 @@ final class ShardSender {
                         channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
             }
         }
-        urgent = isFirstBatch && !readyChannels.isEmpty();
+        boolean isUrgent = urgent;
+        urgent = (urgent || isFirstBatch) && !readyChannels.isEmpty();
         if (readyChannels.isEmpty()) {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
@@ -184,7 +185,7 @@ final class ShardSender {
             context.batchClock.recordStreamBatch(smoothedRoundTripNs);
         }
         batch.setCall(context.shards.callShard(
-                shardId, new DataRequest.Append(writer.toSlice(), waitMicros), response -> {
+                shardId, new DataRequest.Append(writer.toSlice(), waitMicros, isUrgent), response -> {
                     long roundTripNs = BatchClock.limitRoundTripNs(context.loop.getNanoTime() - sentAtNs);
                     smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / (smoothedRoundTripNs == 0 ? 1 : 8);
                     fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);

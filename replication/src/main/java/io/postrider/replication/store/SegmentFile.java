@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFile {
     static final String PREFIX = "segment-";
 
+    private static final byte[] ZEROS = new byte[256 << 10];
+
     private final Disk disk;
     private final String name;
     private final long capacity;
@@ -41,15 +43,21 @@ final class SegmentFile {
         return handle;
     }
 
+    int getChunkBytes() {
+        return (int) Math.min(capacity, ZEROS.length);
+    }
+
     /** Writes zeros, because fdatasync is fast only on blocks that were written before. */
-    void preallocate() throws IOException {
-        Slice zeros = Slice.of(new byte[(int) Math.min(capacity, 256 << 10)]);
+    void preallocate(long startPosition, long endPosition) throws IOException {
+        Slice zeros = new Slice(ZEROS, 0, getChunkBytes());
         DiskFile file = open();
         // A log write waits for the write that the device is serving, so each is short.
-        for (long position = 0; position + zeros.length() <= capacity; position += zeros.length()) {
+        for (long position = startPosition; position < endPosition; position += zeros.length()) {
             file.write(position, List.of(zeros));
         }
-        file.sync();
+        if (endPosition == capacity) {
+            file.sync();
+        }
     }
 
     synchronized void close() throws IOException {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The segments in use, and the spare files that later segments overwrite. */
 final class SegmentPool {
@@ -21,6 +22,8 @@ final class SegmentPool {
     private final ArrayDeque<Segment> liveSegments = new ArrayDeque<>();
     private final ArrayDeque<Spare> spares = new ArrayDeque<>();
     private long tickCount;
+    private @Nullable SegmentFile unfinishedSpare;
+    private long preallocatedBytes;
     private boolean isPreallocating;
 
     private record Spare(SegmentFile file, long expiryTick) {}
@@ -59,7 +62,7 @@ final class SegmentPool {
         }
         if (spares.isEmpty() && disk.getFreeBytes() > environment.settings().reserveBytes()) {
             SegmentFile file = createFile(environment.settings().minSegmentBytes());
-            file.preallocate();
+            file.preallocate(0, file.getCapacity());
             recycleFile(file, 0);
         }
         return List.copyOf(liveSegments);
@@ -83,21 +86,40 @@ final class SegmentPool {
                         environment.settings().blockBytes()));
     }
 
-    /** Preallocates a file in the background unless a spare exists. */
-    void prepareSpare() {
+    /**
+     * Unless a spare exists, preallocates {@code fraction} of one in the background. Writing it at once would take a small
+     * machine's core for up to 100 ms.
+     */
+    void prepareSpare(double fraction) {
         if (isPreallocating || !spares.isEmpty()) {
             return;
         }
+        if (unfinishedSpare == null) {
+            unfinishedSpare = createFile(chooseCapacity());
+            preallocatedBytes = 0;
+        }
+        SegmentFile file = unfinishedSpare;
+        long startPosition = preallocatedBytes;
+        long endPosition = fraction >= 1
+                ? file.getCapacity()
+                : (long) (fraction * file.getCapacity()) / file.getChunkBytes() * file.getChunkBytes();
+        if (endPosition <= startPosition) {
+            return;
+        }
         isPreallocating = true;
-        SegmentFile file = createFile(chooseCapacity());
+        preallocatedBytes = endPosition;
         bulkQueue.submitUpdate(
-                file::preallocate,
+                () -> file.preallocate(startPosition, endPosition),
                 () -> {
                     isPreallocating = false;
-                    recycleFile(file, 0);
+                    if (endPosition == file.getCapacity()) {
+                        unfinishedSpare = null;
+                        recycleFile(file, 0);
+                    }
                 },
                 () -> {
                     isPreallocating = false;
+                    unfinishedSpare = null;
                     bulkQueue.submitCleanup(file::delete);
                 });
     }
@@ -127,6 +149,9 @@ final class SegmentPool {
         List<SegmentFile> files = new ArrayList<>();
         liveSegments.forEach(segment -> files.add(segment.file()));
         spares.forEach(spare -> files.add(spare.file()));
+        if (unfinishedSpare != null) {
+            files.add(unfinishedSpare);
+        }
         return files;
     }
 

@@ -176,8 +176,8 @@ public final class SegmentStore {
             writer.switchSegment(pool.startSegment());
             segmentTickCount = 0;
             writeCheckpoint();
-        } else if (end > capacity / 2 && !isDiskFull() && !isFillingFast()) {
-            pool.prepareSpare();
+        } else if (end > capacity / 16 && !isDiskFull() && !isFillingFast()) {
+            pool.prepareSpare(2.0 * end / capacity);
         }
     }
 
