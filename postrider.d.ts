@@ -105,11 +105,63 @@ declare function openSender(nameOrOptions?: string | SenderOptions | null, optio
 /**
  * Opens a durable cursor for reading a mailbox's messages.
  * A new subscription starts after the last accepted message; an existing one, after its last acknowledged offset.
+ * Devices cannot use an operator's subscription. To create one for a device, set `owner` to its token's name, such as 'device'.
  */
-declare function openSubscription(mailbox: string, name: string, options?: CallOptions): Subscription;
+declare function openSubscription(
+  mailbox: string,
+  name: string,
+  options?: { owner?: string } & CallOptions,
+): Subscription;
+
+// #endregion
+// #region Device tokens
+
+/**
+ * Issues a token that is limited to some mailboxes.
+ * Its `token` replaces the one in a copy of device.json, and cannot be read again.
+ * @example issueToken('gateway-1', { send: 'rig/1*', subscribe: 'commands/1' })
+ */
+declare function issueToken(name: string, options: TokenPatterns & CallOptions): TokenInfo & { token: string };
+
+/**
+ * Issues many tokens at once.
+ */
+declare function issueTokens(
+  specs: ({ name: string } & TokenPatterns)[],
+  options?: CallOptions,
+): (TokenInfo & { token: string })[];
+
+/**
+ * Lists the valid tokens, without their secrets.
+ */
+declare function listTokens(options?: CallOptions): TokenInfo[];
+
+/**
+ * Revokes the tokens with these names or ids for good.
+ * The token in device.json has the name 'device'. An unconfirmed node refuses the tokens once it reaches the catalog.
+ */
+declare function revokeTokens(
+  namesOrIds: string | string[],
+  options?: CallOptions,
+): { tokenCount: number; unconfirmedNodes: string[] };
+
+/** Globs of the mailboxes to which a device may send or subscribe. */
+interface TokenPatterns {
+  send?: string | string[];
+  subscribe?: string | string[];
+}
 
 // #endregion
 // #region Results
+
+/** A device token. Its `name` owns the device's senders and subscriptions. */
+interface TokenInfo {
+  id: string;
+  name: string;
+  send: string[];
+  subscribe: string[];
+  issuedAtMs: number;
+}
 
 /**
  * Waits until all accepted messages are handled and their sends accepted.

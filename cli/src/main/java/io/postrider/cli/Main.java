@@ -12,6 +12,7 @@ import io.postrider.cli.command.RunCommand;
 import io.postrider.cli.command.SendCommand;
 import io.postrider.cli.command.StatusCommand;
 import io.postrider.cli.command.TailCommand;
+import io.postrider.cli.command.TokenCommand;
 import io.postrider.cli.console.ConsoleCommand;
 import io.postrider.cli.demo.DemoCommand;
 import io.postrider.transport.FileErrors;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DrainCommand.class,
             RecoverCommand.class,
+            TokenCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -13,12 +13,14 @@ import io.postrider.protocol.model.Limits;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,6 +75,29 @@ class MailboxCommandsTest {
                         .err())
                 .contains("requires --sender");
         assertThat(readBodies()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void issuedFileWorksUntilItsTokenIsRevoked(@TempDir Path directory) throws IOException {
+        String file = directory.resolve("probe.json").toString();
+        String id = runCommand("token", "issue", "probe", "--send", "in*", "--output", file, cluster.getOption())
+                .requireSuccess()
+                .strip();
+        runWithInput("1", "send", "inbox", "--cluster", file).requireSuccess();
+        assertThat(runCommand("token", "list", cluster.getOption()).requireSuccess())
+                .contains("{\"id\":\"" + id + "\",\"name\":\"probe\",\"send\":[\"in*\"]");
+        assertThat(runCommand("token", "revoke", "probe", "typo", cluster.getOption())
+                        .requireFailure())
+                .contains("'typo'");
+        runCommand("token", "revoke", "probe", cluster.getOption()).requireSuccess();
+        assertThat(runWithInput("2", "send", "inbox", "--cluster", file).requireFailure())
+                .contains("is revoked");
+        assertThat(readBodies()).containsExactly(1);
+        assertThat(cluster.runScript("""
+                const { id } = issueToken('a', { send: 'inbox' });
+                issueTokens([{ name: 'b', subscribe: ['inbox'] }]);
+                console.log(listTokens().length, revokeTokens([id, 'b']).tokenCount, listTokens()[0].name);
+                """).requireSuccess()).isEqualTo("3 2 device\n");
     }
 
     @Test
