@@ -52,6 +52,9 @@ public abstract class GroupExecution {
     public long stepStartOffset;
 
     public long stepEndOffset;
+
+    /** The message that last threw after other runs. That attempt is not in the log. */
+    public long failedOffset = NONE;
     /** The largest run count of the next task, or 0 for no limit. */
     public int runLimit;
 

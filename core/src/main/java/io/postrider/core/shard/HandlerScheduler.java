@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
 
+    /** The messages after the next failing one would be copied to the worker in vain. */
+    private static final int RUN_LIMIT_AFTER_SKIP = 256;
+
     final TimerDriver timers;
 
     private final Leadership leadership;
@@ -85,6 +88,7 @@ final class HandlerScheduler {
     void returnToSharedLane(Group group) {
         changeLane(group, LanePolicy.SHARED_LANE);
         group.runLimit = 0;
+        group.failedOffset = Group.NONE;
     }
 
     void removeGroup(Group group) {
@@ -276,6 +280,7 @@ final class HandlerScheduler {
         } else {
             // All runs of a timer task belong to one event.
             long failedOffset = group.executedOffset + (task.handler == Handler.TIMER ? 0 : precedingRunCount);
+            group.failedOffset = isEncodingFailure ? Group.NONE : failedOffset;
             group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
             group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
         }
@@ -284,10 +289,11 @@ final class HandlerScheduler {
     }
 
     private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed) {
-        boolean isLastAttempt = ++group.proposedFailureCount >= Group.MAX_ATTEMPTS;
-        if (isLastAttempt && handler == Handler.MESSAGE && group.skipsFailingEvents()) {
+        int attemptCount = ++group.proposedFailureCount + (group.failedOffset == group.executedOffset ? 1 : 0);
+        if (attemptCount >= Group.MAX_ATTEMPTS && handler == Handler.MESSAGE && group.skipsFailingEvents()) {
             leadership.propose(new Command.SkipMessage(allocateRunId(group), failed.message(), failed.stack()));
             group.proposedOffset++;
+            group.runLimit = Math.min(LanePolicy.getRunLimit(group), RUN_LIMIT_AFTER_SKIP);
             group.proposedFailureCount = 0;
         } else {
             leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack(), handler));
