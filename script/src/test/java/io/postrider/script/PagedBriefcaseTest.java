@@ -10,6 +10,7 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.resource.TextResources;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,20 @@ class PagedBriefcaseTest {
             assertThat(group.getBriefcase()).isInstanceOf(Map.class);
             group.runEvent(Handler.DETACH);
             assertThat(group.getBriefcase()).isEqualTo(3);
+        }
+    }
+
+    /** If entries shared a page, each commit would decode and compare all of their buffers. */
+    @Test
+    void entryWithALargeBufferHasItsOwnPage() {
+        try (TestGroup group =
+                new TestGroup("{ onMessage({ body }, ctx) { ctx.briefcase[body] = new Uint8Array(5000); } }")) {
+            group.commit("first");
+            assertThat(((BriefcaseChange.Patch) group.commit("second")).keys())
+                    .map(page -> new String(page.value(), StandardCharsets.ISO_8859_1))
+                    .filteredOn(page -> page.contains("second"))
+                    .singleElement()
+                    .matches(page -> !page.contains("first"));
         }
     }
 

@@ -27,6 +27,7 @@ export class Draft {
     this.end = { position: encoder.output.position, referenceCount: encoder.references.length, entryCount: 0 };
     this.boundaries = [{ ...this.end }];
     this.pageStart = this.end.position;
+    this.bufferBytes = encoder.bufferBytes;
     this.followsLargeEntry = false;
     this.canMergeLastPage = false;
   }
@@ -34,7 +35,7 @@ export class Draft {
   /** A large entry gets a page of its own, so that a change of its neighbors does not rewrite it. */
   endEntry() {
     const { end, encoder } = this;
-    const isLarge = encoder.output.position - end.position >= PAGE_BYTES;
+    const isLarge = encoder.output.position - end.position + encoder.bufferBytes - this.bufferBytes >= PAGE_BYTES;
     if (end.entryCount > 0 && (isLarge || end.position - this.pageStart >= PAGE_BYTES)) {
       this.boundaries.push({ ...end });
       this.pageStart = end.position;
@@ -42,6 +43,7 @@ export class Draft {
       encoder.checkSize(0);
     }
     this.followsLargeEntry = isLarge;
+    this.bufferBytes = encoder.bufferBytes;
     end.position = encoder.output.position;
     end.referenceCount = encoder.references.length;
     end.entryCount++;
@@ -62,6 +64,8 @@ export class PageEncoder extends BriefcaseEncoder {
   drafts = [];
   /** @type {number[]} The page references in the output. */
   references = [];
+  /** The size of the buffers among those. They count as part of their entries, because they are decoded with them. */
+  bufferBytes = 0;
 
   /** Fills `drafts`. The pass is repeated if it gave pages to an object, which it had already written. @param {PageStore} store */
   draftOpenChains(store) {
@@ -94,6 +98,7 @@ export class PageEncoder extends BriefcaseEncoder {
     this.positions = null;
     this.drafts = [];
     this.references = [];
+    this.bufferBytes = 0;
   }
 
   /** @param {Chain} chain @param {Page[]} pages */
@@ -115,6 +120,8 @@ export class PageEncoder extends BriefcaseEncoder {
     chain.depth = Math.min(chain.depth, depth);
     this.output.writeHeader(Tag.PAGE_REFERENCE, chain.first.id);
     this.references.push(chain.first.id);
+    if (object instanceof ArrayBuffer) this.bufferBytes += object.byteLength;
+    else if (ArrayBuffer.isView(object)) this.bufferBytes += object.buffer.byteLength;
   }
 
   /** Returns false, and writes nothing, if `object` is too large. @param {any} object @param {number} depth */
@@ -124,8 +131,11 @@ export class PageEncoder extends BriefcaseEncoder {
     const isCollection = object instanceof Map || object instanceof Set;
     if ((isArray && object.length > maxBytes) || (isCollection && object.size > maxBytes)) return false;
     const start = this.output.position;
+    const { bufferBytes } = this;
     this.writeInline(object, depth);
-    if (this.output.position - start <= maxBytes) return true;
+    if (ArrayBuffer.isView(object) || this.output.position - start + this.bufferBytes - bufferBytes <= maxBytes)
+      return true;
+    this.bufferBytes = bufferBytes;
     this.output.position = start;
     return false;
   }
