@@ -4,7 +4,8 @@
 
 /**
  * Creates a mailbox.
- * If the name exists, the call changes nothing and does not move the mailbox.
+ * If the name exists, the call changes nothing and does not move the mailbox. It throws GROUP_CONFLICT if the given
+ * groups and controller are neither those of the creation nor the current ones.
  * @example createMailbox('rig/17', { site: 'site-0', groups: [{ group: limits, params: { maxCelsius: 85 } }] })
  */
 declare function createMailbox(name: string, options?: MailboxOptions & CallOptions): void;
@@ -21,7 +22,8 @@ declare function createMailboxes(
 
 /**
  * Deletes mailboxes.
- * Waits until accepted messages are handled and the outbox is empty, unless `force` is set.
+ * Unless `force` is set, it waits until accepted messages are handled and their effects delivered, and throws instead of
+ * discarding a dead letter or an unread message.
  */
 declare function deleteMailbox(selector: Selector, options?: { force?: boolean } & CallOptions): void;
 
@@ -164,13 +166,13 @@ interface TokenInfo {
 }
 
 /**
- * Waits until all accepted messages are handled and their sends accepted.
- * With `transitive`, it also waits for what those sends cause. A suspended group throws GROUP_SUSPENDED, or with
- * `onSuspended: 'report'` is returned.
+ * Waits until all accepted messages are handled and their effects delivered.
+ * Returns the groups that have skipped an event. With `transitive`, it also waits for what the effects cause. A suspended
+ * group throws GROUP_SUSPENDED and an undelivered effect DEAD_LETTERS, or with 'report' they are returned too.
  */
 declare function waitUntilHandled(
   selector: Selector,
-  options?: { transitive?: boolean; onSuspended?: 'throw' | 'report' } & CallOptions,
+  options?: { transitive?: boolean; onSuspended?: 'throw' | 'report'; onUndelivered?: 'throw' | 'report' } & CallOptions,
 ): SuspendedGroup[];
 
 /** Returns a group's committed briefcase. */
@@ -182,8 +184,11 @@ declare function getBriefcases(selector: Selector, group: string | Group, option
 /** Lists skipped messages and effects that could not be delivered. */
 declare function listDeadLetters(selector: Selector, options?: CallOptions): DeadLetter[];
 
-/** Deletes dead letters and returns their count. */
-declare function deleteDeadLetters(selector: Selector, options?: CallOptions): number;
+/**
+ * Deletes dead letters and returns their count.
+ * With a selector, it deletes those that this script has listed, or all with `force`.
+ */
+declare function deleteDeadLetters(letters: DeadLetter[] | Selector, options?: { force?: boolean } & CallOptions): number;
 
 // #endregion
 // #region Placement
@@ -206,10 +211,20 @@ declare function moveMailbox<S extends Selector>(
 declare function moveMailboxes(moves: Iterable<{ name: string } & Target>, options?: CallOptions): MoveResult[];
 
 /**
- * Plans the moves that put each mailbox at the site that sends it most.
+ * Plans the moves that put each mailbox at the live site that sends it most.
  * @example moveMailboxes(planMoves('rig/*', { maxMoves: 1000 }))
  */
-declare function planMoves(selector: Selector, options?: { maxMoves?: number } & CallOptions): { name: string; site: string }[];
+declare function planMoves(selector: Selector, options?: { maxMoves?: number } & GainOptions & CallOptions): { name: string; site: string }[];
+
+/**
+ * Makes the cluster keep moving the selected mailboxes to the sites that send to them.
+ * The policy replaces the previous one, covers future mailboxes and outlives the script. A null selector removes it.
+ * @example setRebalancing('rig/*', { maxMovesPerMinute: 1000 })
+ */
+declare function setRebalancing(selector: Selector | null, options?: { maxMovesPerMinute?: number } & GainOptions & CallOptions): void;
+
+/** Returns the rebalancing policy and what it has done, or null if there is none. */
+declare function getRebalancing(options?: CallOptions): Rebalancing | null;
 
 // #endregion
 // #region Utilities
@@ -401,16 +416,23 @@ interface ControllerDefinition {
   allowMove?(request: ControllerRequest): true | string;
   allowArrival?(request: ControllerRequest): true | string;
   allowSender?(request: ControllerRequest): true | string;
+  allowDetach?(request: ControllerRequest): true | string;
+  allowDelete?(request: ControllerRequest): true | string;
+  allowSubscribe?(request: ControllerRequest): true | string;
   [constantOrHelper: string]: any;
 }
 
 /** The argument of a controller's hook. */
 interface ControllerRequest {
   mailbox: string;
-  /** In allowCreate, allowAttach and allowSender. */
+  /** Except in allowMove and allowArrival. */
   location: Required<Target>;
-  /** In allowAttach. */
+  /** In allowAttach and allowDetach. */
   group: string;
+  /** In allowDetach and allowDelete. */
+  force: boolean;
+  /** In allowSubscribe. */
+  subscription: string;
   /** In allowSender. */
   sender: string;
   /** In allowMove and allowArrival. */
@@ -459,6 +481,22 @@ interface NodeDescription {
   state: 'up' | 'down' | 'draining' | 'retired';
 }
 
+/** Which moves are worthwhile. */
+interface GainOptions {
+  /** The least difference between the traffic of the new site and the current one, as a fraction of their sum. Default: 0.2. */
+  minGain?: number;
+}
+
+/** The result of getRebalancing. The counts start again when the policy or the catalog's leader changes. */
+interface Rebalancing {
+  selector: string[];
+  maxMovesPerMinute: number;
+  minGain: number;
+  moveCount: number;
+  failureCount: number;
+  lastFailure: string | null;
+}
+
 /** The location of a mailbox. Each move increases its epoch. */
 interface MoveResult extends Required<Target> {
   name: string;
@@ -502,11 +540,13 @@ interface HandlerError {
   stack: string;
 }
 
-/** An item of waitUntilHandled's result. */
+/** An item of waitUntilHandled's result: a group that is suspended or has dead letters. */
 interface SuspendedGroup {
   mailbox: string;
   group: string;
   backlog: number;
+  suspended: boolean;
+  deadLetterCount: number;
   error: HandlerError;
 }
 
@@ -518,6 +558,9 @@ interface DeadLetter {
   subject: string;
   message: Message | null;
   error: HandlerError;
+  /** Whether the destination of a send may have accepted it before its forced deletion. */
+  inDoubt: boolean;
+  id: string;
 }
 
 /** A case passes if `failure`, `error` and `skipped` are all absent, null, false or empty. */

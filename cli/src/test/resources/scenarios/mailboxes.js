@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, assertThrows, readRecorded, recorder } from './support/assertions.js';
+import { assertEqual, assertMatches, assertThrows, readRecorded, recorder, waitUntil } from './support/assertions.js';
 
 const nodes = listNodes();
 assertEqual(nodes.map((node) => `${node.machine} ${node.site} ${node.state}`).sort(), [0, 1, 2].map((index) => `machine-${index} site-${index} up`));
@@ -41,6 +41,27 @@ const remoteSender = openSender({ site: 'site-1' });
 for (let index = 0; index < 10; index++) remoteSender.send('boxes/2', index);
 remoteSender.close();
 assertEqual(planMoves('boxes/*'), [{ name: 'boxes/2', site: 'site-1' }]);
+function sendFromSite(site, messageCount) {
+  const sender = openSender({ site });
+  for (let index = 0; index < messageCount; index++) sender.send('boxes/2', index);
+  sender.close();
+}
+sendFromSite('site-0', 9);
+assertEqual([planMoves('boxes/*').length, planMoves('boxes/*', { minGain: 0 }).length], [0, 1]);
+
+sendFromSite('site-2', 100);
+setRebalancing('boxes/*', { minGain: 0.5 });
+try {
+  waitUntil(() => describeMailbox('boxes/2').site === 'site-2');
+  assertThrows(() => setRebalancing(undefined), 'INVALID_ARGUMENT', /selector/);
+  assertThrows(() => setRebalancing('*', { minGain: 20 }), 'INVALID_ARGUMENT', /minGain is 20/);
+  assertThrows(() => setRebalancing('*', { maxMovesPerMinute: 0 }), 'INVALID_ARGUMENT', /maxMovesPerMinute is 0/);
+  const { selector, maxMovesPerMinute, minGain } = getRebalancing();
+  assertEqual([selector, maxMovesPerMinute, minGain], [['boxes/*'], 1000, 0.5]);
+} finally {
+  setRebalancing(null);
+}
+assertEqual(getRebalancing(), null);
 
 // A selector that matches nothing throws, except in listMailboxes or with allowEmpty.
 assertEqual(listMailboxes('bxoes/*'), []);

@@ -11,6 +11,8 @@ import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.MailboxMove;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MoveGain;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.Target;
 import io.postrider.server.view.Views;
 import java.util.List;
@@ -51,12 +53,20 @@ final class MailboxFunctions {
         globals.defineFunction("moveMailbox", MailboxFunctions::moveMailbox);
         globals.defineFunction("moveMailboxes", MailboxFunctions::moveMailboxes);
         globals.defineFunction("planMoves", call -> {
-            Options options = call.getOptions(1, "maxMoves");
+            Options options = call.getOptions(1, "maxMoves", "minGain");
+            double minGain = options.getNumber("minGain", MoveGain.DEFAULT_MIN_GAIN);
             int maxMoves = options.getNonNegativeInt("maxMoves", Integer.MAX_VALUE);
-            return call.runOperation(options, client -> client.planMoves(call.getSelector(), maxMoves)).stream()
+            return call
+                    .runOperation(options, client -> client.planMoves(call.getSelector(), maxMoves, minGain))
+                    .stream()
                     .map(Views::describeMove)
                     .toList();
         });
+        globals.defineProcedure("setRebalancing", MailboxFunctions::setRebalancing);
+        globals.defineFunction(
+                "getRebalancing",
+                call -> Views.describeRebalancing(
+                        call.runOperation(call.getOptions(0), ClusterClient::getRebalancing)));
         globals.defineProcedure("setController", MailboxFunctions::setController);
     }
 
@@ -129,6 +139,20 @@ final class MailboxFunctions {
             throw new IllegalArgumentException("target must have a site, a machine or a node");
         }
         return target;
+    }
+
+    private static void setRebalancing(Call call) {
+        if (call.getValue(0).equals(call.getRuntime().getValues().getUndefined())) {
+            throw new IllegalArgumentException("selector is undefined; pass null to remove the policy");
+        }
+        Options options = call.getOptions(1, "maxMovesPerMinute", "minGain");
+        RebalancingPolicy policy = call.getValue(0).isNull()
+                ? null
+                : new RebalancingPolicy(
+                        call.getSelector().patterns(),
+                        options.getNonNegativeInt("maxMovesPerMinute", RebalancingPolicy.DEFAULT_MAX_MOVES_PER_MINUTE),
+                        options.getNumber("minGain", MoveGain.DEFAULT_MIN_GAIN));
+        call.runOperation(options, client -> client.setRebalancing(policy));
     }
 
     private static void setController(Call call) {

@@ -65,6 +65,14 @@ public final class Options {
         return member == null ? defaultValue : Arguments.readNonNegativeInt(member, key);
     }
 
+    public double getNumber(String key, double defaultValue) {
+        Value member = members.get(key);
+        if (member != null && !member.fitsInDouble()) {
+            throw Arguments.createTypeError(member, key, "a number");
+        }
+        return member == null ? defaultValue : member.asDouble();
+    }
+
     public CallOptions getCallOptions() {
         return CallOptions.DEFAULT
                 .withTimeoutMs(getNonNegativeInt("timeoutMs", (int) CallOptions.DEFAULT.timeoutMs()))

@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
@@ -50,6 +51,9 @@ public final class CatalogShard implements ShardService {
 
     /** Non-null exactly while this replica leads. */
     private @Nullable AssignmentPublisher publisher;
+
+    /** Non-null while this replica leads and a policy is set. */
+    private @Nullable Rebalancer rebalancer;
 
     private List<Update> queuedUpdates = new ArrayList<>();
     private boolean isBatchPending;
@@ -104,6 +108,13 @@ public final class CatalogShard implements ShardService {
                 getLog().confirmLeadership(() -> responder.accept(
                         new ClusterResponse.Tokens(state.getTokens().readPage(list.fromId()))));
             case ClusterRequest.RevokeTokens revoke -> revokeTokens(revoke, responder);
+            case ClusterRequest.GetRebalancing _ ->
+                getLog().confirmLeadership(() -> responder.accept(
+                        rebalancer != null
+                                ? rebalancer.getStatus()
+                                : new ClusterResponse.Rebalancing(
+                                        null, state.getRebalancing().version(), 0, 0, null)));
+            case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
             case ClusterRequest.ReportMembership _, ClusterRequest.RecreateShard _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
@@ -199,6 +210,29 @@ public final class CatalogShard implements ShardService {
         }
     }
 
+    private void putRebalancing(ClusterRequest.PutRebalancing request, Consumer<Response> responder) {
+        RebalancingPolicy policy = request.policy();
+        Failure refusal = policy == null ? null : Rebalancer.validatePolicy(policy, context.validator());
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        enqueueUpdate(request, () -> {
+            applyRebalancing(state.getRebalancing().policy());
+            responder.accept(Response.DONE);
+        });
+    }
+
+    private void applyRebalancing(@Nullable RebalancingPolicy policy) {
+        if (rebalancer != null && !Objects.equals(policy, rebalancer.getStatus().policy())) {
+            rebalancer.cancelSteps();
+            rebalancer = null;
+        }
+        if (rebalancer == null && policy != null) {
+            rebalancer = new Rebalancer(router, state, policy);
+        }
+    }
+
     private void drainNodes(ClusterRequest.DrainNodes request, Consumer<Response> responder) {
         List<Long> nodeIds = request.nodeIds();
         Failure refusal = CatalogUpdater.checkDrain(state, nodeIds);
@@ -279,6 +313,7 @@ public final class CatalogShard implements ShardService {
     public void onLeadershipAcquired(long term) {
         publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
         publisher.start();
+        applyRebalancing(state.getRebalancing().policy());
         scheduleBatch(0);
     }
 
@@ -286,6 +321,7 @@ public final class CatalogShard implements ShardService {
     public void onLeadershipLost() {
         Objects.requireNonNull(publisher).stop();
         publisher = null;
+        applyRebalancing(null);
         batchTimer.cancel();
         queuedUpdates = new ArrayList<>();
     }

@@ -10,6 +10,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology.NodeEntry;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,9 +49,11 @@ final class CatalogState {
     private long version;
     private long topologyVersion;
     private long controllerVersion;
+    private RebalancingPart rebalancing = new RebalancingPart(null, 0);
     private int nextShardId = ShardIds.FIRST_DATA_SHARD;
 
-    sealed interface Part permits Header, ControllerPart, TokenPart, Revocations, NodeRecord, ShardRecord {}
+    sealed interface Part
+            permits Header, RebalancingPart, ControllerPart, TokenPart, Revocations, NodeRecord, ShardRecord {}
 
     @Tag(1)
     record Header(
@@ -64,6 +67,9 @@ final class CatalogState {
 
     @Tag(2)
     record ControllerPart(Controller controller) implements Part {}
+
+    @Tag(22)
+    record RebalancingPart(@Nullable RebalancingPolicy policy, long version) implements Part {}
 
     @Tag(20)
     record TokenPart(DeviceToken token) implements Part {}
@@ -262,6 +268,16 @@ final class CatalogState {
         }
     }
 
+    RebalancingPart getRebalancing() {
+        return rebalancing;
+    }
+
+    void putRebalancing(@Nullable RebalancingPolicy policy, long baseVersion) {
+        if (rebalancing.version() <= baseVersion) {
+            rebalancing = new RebalancingPart(policy, version);
+        }
+    }
+
     private void invalidateAllAssignments() {
         nodes.keySet().forEach(this::invalidateAssignment);
     }
@@ -282,6 +298,7 @@ final class CatalogState {
         controllers.values().forEach(controller -> parts.add(new ControllerPart(controller)));
         tokens.listTokens().forEach(token -> parts.add(new TokenPart(token)));
         parts.add(new Revocations(tokens.copyRevokedIds(), controllerVersion));
+        parts.add(rebalancing);
         parts.addAll(nodes.values());
         parts.addAll(shards.values());
         return RecordSnapshots.createSource(PART_CODEC, parts.iterator(), chunkBytes, () -> {});
@@ -293,6 +310,7 @@ final class CatalogState {
             switch (part) {
                 case NodeRecord node -> nodes.put(node.getInfo().id(), node);
                 case ShardRecord shard -> insertShard(shard);
+                case RebalancingPart restored -> rebalancing = restored;
                 case ControllerPart(Controller controller) -> {
                     controllers.put(controller.site(), controller);
                     controllerVersion = Math.max(controllerVersion, controller.version());

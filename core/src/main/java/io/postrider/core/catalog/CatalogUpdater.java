@@ -98,7 +98,9 @@ final class CatalogUpdater {
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.PutController put -> state.putController(put.site(), put.source(), put.baseVersion());
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
+            case ClusterRequest.PutRebalancing put -> state.putRebalancing(put.policy(), put.baseVersion());
             case ClusterRequest.GetPlan _,
+                    ClusterRequest.GetRebalancing _,
                     ClusterRequest.ListTokens _,
                     ClusterRequest.ReadTopology _,
                     ClusterRequest.GetControllers _ -> {}

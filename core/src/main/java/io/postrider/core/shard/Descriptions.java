@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ final class Descriptions {
                         .count(),
                 move == null ? null : move.getPhaseName(),
                 mailbox.deleting,
-                sumTraffic(mailbox));
+                sumTraffic(mailbox, true));
     }
 
     /** The backlog excludes events that have run and only await their deferred commit. */
@@ -93,10 +94,11 @@ final class Descriptions {
         return summaries;
     }
 
-    private static List<SiteTraffic> sumTraffic(Mailbox mailbox) {
+    static List<SiteTraffic> sumTraffic(Mailbox mailbox, boolean includesHandlers) {
         Map<String, Long> countsBySite = new TreeMap<>();
         for (Channel channel : mailbox.channels.asList()) {
-            if (channel.getRecentMessageCount() > 0) {
+            if (channel.getRecentMessageCount() > 0
+                    && (includesHandlers || channel.sender.identity().kind() != SenderIdentity.Kind.OUTBOX)) {
                 countsBySite.merge(channel.sender.identity().site(), channel.getRecentMessageCount(), Long::sum);
             }
         }

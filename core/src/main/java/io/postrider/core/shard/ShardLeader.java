@@ -132,6 +132,7 @@ final class ShardLeader implements ShardListener {
             }
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
             case DataRequest.QueryMailbox query -> moves.onQuery(query, responder);
+            case DataRequest.FindGains find -> new GainScan(leadership, find, responder).scanMailboxes();
             case DataRequest.ReclaimNames _ -> reclaimer.reconcileMailboxes(responder);
             case DataRequest.Reconcile reconcile ->
                 (reconcile.resolvesConflicts() ? resolver : announcer).reconcileMailboxes(responder);

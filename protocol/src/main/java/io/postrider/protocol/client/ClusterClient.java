@@ -8,15 +8,19 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MoveGain;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TopologySnapshot;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Refusals;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -118,14 +122,16 @@ public class ClusterClient {
         return runner.runCall(
                 "listMailboxes",
                 options.withAllowEmpty(true),
-                call -> selections.describeSelection(call, selector, List::copyOf));
+                call -> selections.describeSelection(call, selector, call::complete));
     }
 
     public final CompletableFuture<Optional<MailboxInfo>> describeMailbox(String name) {
         return runner.runCall("describeMailbox", options.withAllowEmpty(true), call -> {
             Arguments.checkMailboxName(name, getCachedLimits());
             selections.describeSelection(
-                    call, Selector.of(name), infos -> infos.stream().findFirst());
+                    call,
+                    Selector.of(name),
+                    infos -> call.complete(infos.stream().findFirst()));
         });
     }
 
@@ -194,12 +200,32 @@ public class ClusterClient {
         return runner.runCall("moveMailboxes", options, call -> placements.moveMailboxes(call, copy));
     }
 
-    /** Returns the moves that would put each mailbox at the site that sends it most, largest gain first. */
+    /** Returns the moves that would put each mailbox at the live site that sends it most, largest gain first. */
     public final CompletableFuture<List<MailboxMove>> planMoves(Selector selector, int maxMoves) {
+        return planMoves(selector, maxMoves, MoveGain.DEFAULT_MIN_GAIN);
+    }
+
+    /** Omits the moves whose gain is below {@code minGain}; see {@link MoveGain#findBest}. */
+    public final CompletableFuture<List<MailboxMove>> planMoves(Selector selector, int maxMoves, double minGain) {
         return runner.runCall("planMoves", options, call -> {
             Arguments.checkMinimum("maxMoves", maxMoves, 0);
-            selections.describeSelection(call, selector, infos -> placements.planMoves(infos, maxMoves));
+            Arguments.throwIfFailed(Refusals.checkMinGain(minGain));
+            selections.describeSelection(
+                    call,
+                    selector,
+                    infos -> call.setStep(new ClusterAdmin(router, call::finish)
+                            .listLiveSites(sites ->
+                                    call.complete(PlacementCalls.planMoves(infos, sites, maxMoves, minGain)))));
         });
+    }
+
+    /** Replaces the cluster's rebalancing policy, or removes it if {@code policy} is null. */
+    public final CompletableFuture<Void> setRebalancing(@Nullable RebalancingPolicy policy) {
+        return runner.runCall("setRebalancing", options, call -> placements.setRebalancing(call, policy));
+    }
+
+    public final CompletableFuture<ClusterResponse.Rebalancing> getRebalancing() {
+        return runner.runCall("getRebalancing", options, call -> placements.readRebalancing(call, call::complete));
     }
 
     public final CompletableFuture<List<SuspendedGroup>> waitUntilHandled(Selector selector) {

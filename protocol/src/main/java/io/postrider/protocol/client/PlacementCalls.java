@@ -1,25 +1,25 @@
 package io.postrider.protocol.client;
 
-import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MoveGain;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.CreationDispatcher;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TargetResolver;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,33 +111,38 @@ final class PlacementCalls {
         run.startItems(item -> new ItemMove(item, targetByName.apply(item.getName()), resolutions).startAttempt());
     }
 
-    /** Returns the moves to each mailbox's busiest site that has an active node, by descending gain in local traffic. */
-    List<MailboxMove> planMoves(Collection<MailboxInfo> mailboxes, int maxMoves) {
-        Set<String> activeSites = new HashSet<>();
-        for (Topology.NodeEntry node : router.getTopology().getSnapshot().getNodes()) {
-            if (node.state() == Topology.NodeState.ACTIVE) {
-                activeSites.add(node.info().site());
+    /** Returns the moves to each mailbox's busiest live site, by descending gain in local traffic. */
+    static List<MailboxMove> planMoves(
+            Collection<MailboxInfo> mailboxes, Set<String> liveSites, int maxMoves, double minGain) {
+        return mailboxes.stream()
+                .map(MailboxInfo::description)
+                .map(mailbox -> MoveGain.findBest(
+                        mailbox.name(), mailbox.traffic(), mailbox.node().site(), liveSites, minGain))
+                .filter(Objects::nonNull)
+                .sorted(MoveGain.LARGEST_FIRST)
+                .limit(maxMoves)
+                .map(gain -> new MailboxMove(gain.mailbox(), Target.ofSite(gain.site())))
+                .toList();
+    }
+
+    void readRebalancing(Call<?> call, Consumer<ClusterResponse.Rebalancing> callback) {
+        call.setStep(router.callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.GetRebalancing(), response -> {
+            if (response instanceof ClusterResponse.Rebalancing rebalancing) {
+                callback.accept(rebalancing);
+            } else {
+                call.finish((Failure) response);
             }
-        }
-        List<Map.Entry<MailboxMove, Long>> gains = new ArrayList<>();
-        for (MailboxInfo mailbox : mailboxes) {
-            MailboxDescription description = mailbox.description();
-            SiteTraffic busiest = new SiteTraffic("", 0);
-            long localCount = 0;
-            for (SiteTraffic traffic : description.traffic()) {
-                if (traffic.site().equals(description.node().site())) {
-                    localCount = traffic.messageCount();
-                } else if (activeSites.contains(traffic.site()) && traffic.messageCount() > busiest.messageCount()) {
-                    busiest = traffic;
-                }
-            }
-            if (busiest.messageCount() > localCount) {
-                MailboxMove move = new MailboxMove(description.name(), Target.ofSite(busiest.site()));
-                gains.add(Map.entry(move, busiest.messageCount() - localCount));
-            }
-        }
-        gains.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
-        return gains.stream().limit(maxMoves).map(Map.Entry::getKey).toList();
+        }));
+    }
+
+    void setRebalancing(Call<Void> call, @Nullable RebalancingPolicy policy) {
+        readRebalancing(call, current -> {
+            call.setAbortHandler(failure -> new PostriderException(failure, true));
+            call.setStep(router.callUntilAvailable(
+                    ShardIds.CATALOG,
+                    new ClusterRequest.PutRebalancing(policy, current.version()),
+                    response -> call.finish(response instanceof Failure failure ? failure : null)));
+        });
     }
 
     private void createMailbox(BulkRun<OperationResult>.Item item, MailboxSpec spec, SharedResolutions resolutions) {

@@ -5,7 +5,6 @@ import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,7 +44,7 @@ final class SelectionCalls {
                 mailboxes -> new BulkRun<>(router, sessions, call, mailboxes, onSucceeded).startItems(action));
     }
 
-    <T> void describeSelection(Call<T> call, Selector selector, Function<Collection<MailboxInfo>, T> finisher) {
+    void describeSelection(Call<?> call, Selector selector, Consumer<List<MailboxInfo>> callback) {
         Function<OperationResult, MailboxDescription> converter =
                 result -> ((OperationResult.Described) result).description();
         executeOperation(
@@ -54,9 +53,9 @@ final class SelectionCalls {
                 new Operation.Describe(),
                 converter,
                 descriptions -> router.getTargets()
-                        .runWithRecentTopology(() -> call.complete(finisher.apply(descriptions.values().stream()
+                        .runWithRecentTopology(() -> callback.accept(descriptions.values().stream()
                                 .map(this::addReplicas)
-                                .toList()))));
+                                .toList())));
     }
 
     private MailboxInfo addReplicas(MailboxDescription description) {

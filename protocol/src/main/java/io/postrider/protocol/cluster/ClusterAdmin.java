@@ -16,9 +16,12 @@ import io.postrider.protocol.runtime.Cancellable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's cluster-wide calls. Each is retried until it is answered or cancelled, on the router's event loop. */
@@ -47,6 +50,14 @@ public final class ClusterAdmin {
 
     public Cancellable listNodes(Consumer<List<NodeStatus>> callback) {
         return collectReports(false, builder -> callback.accept(builder.listNodes()));
+    }
+
+    /** Reports the sites that have an active node which responds. */
+    public Cancellable listLiveSites(Consumer<Set<String>> callback) {
+        return listNodes(nodes -> callback.accept(nodes.stream()
+                .filter(NodeStatus::isUp)
+                .map(node -> node.info().site())
+                .collect(Collectors.toCollection(TreeSet::new))));
     }
 
     /**

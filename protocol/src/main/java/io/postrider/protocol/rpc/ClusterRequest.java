@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
@@ -23,7 +24,7 @@ public sealed interface ClusterRequest extends Request {
             case Ping _, GetTopology _, Relay _ -> Role.DEVICE;
             case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
-            case GetControllers _, PutController _, DrainNodes _ -> Role.OPERATOR;
+            case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
     }
@@ -122,6 +123,14 @@ public sealed interface ClusterRequest extends Request {
     /** Starts to drain the nodes unless it has started, and is answered with {@code DrainProgress}. */
     @Tag(89)
     record DrainNodes(List<Long> nodeIds) implements CatalogRequest {}
+
+    /** Answered with {@code Rebalancing}. */
+    @Tag(123)
+    record GetRebalancing() implements CatalogRequest {}
+
+    /** Sets or removes the policy, unless it has changed after {@code baseVersion}, so a late duplicate changes nothing. */
+    @Tag(124)
+    record PutRebalancing(@Nullable RebalancingPolicy policy, long baseVersion) implements CatalogRequest {}
 
     /** Asks a node to pass a request frame to {@code nodeId}. Only that node answers, with {@code Relayed}. */
     @Tag(110)

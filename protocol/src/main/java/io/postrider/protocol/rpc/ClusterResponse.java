@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,16 @@ public sealed interface ClusterResponse extends Response {
 
     @Tag(78)
     record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}
+
+    /** The rebalancing policy. The counts start again when it changes and when the catalog's leader does. */
+    @Tag(122)
+    record Rebalancing(
+            @Nullable RebalancingPolicy policy,
+            long version,
+            long moveCount,
+            long failureCount,
+            @Nullable String lastFailure)
+            implements ClusterResponse {}
 
     /** A response frame of {@code nodeId}, from the relay to the caller. */
     @Tag(110)

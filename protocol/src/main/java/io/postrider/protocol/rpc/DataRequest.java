@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ public sealed interface DataRequest extends Request {
     /** Sends the shard's mailboxes to the directory in {@code RestoreNames}, and is then answered with {@code Done}. */
     @Tag(10)
     record ReclaimNames() implements DataRequest {}
+
+    /** Nodes only. Answered with {@code Gains}: the best moves of the shard's mailboxes, except for {@code excludedNames}. */
+    @Tag(12)
+    record FindGains(RebalancingPolicy policy, List<String> liveSites, List<String> excludedNames, int maxCount)
+            implements DataRequest {}
 
     /** Nodes only. Answered with {@code Done} if the leader has heap for new mailboxes. */
     @Tag(11)

@@ -2,6 +2,7 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.ShardReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public sealed interface DataResponse extends Response {
 
     @Tag(17)
     record MailboxPresence(Presence presence) implements DataResponse {}
+
+    @Tag(18)
+    record Gains(List<MoveGain> gains) implements DataResponse {}
 
     /** What a shard holds of a mailbox. */
     enum Presence {

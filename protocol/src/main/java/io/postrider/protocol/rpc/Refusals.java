@@ -43,6 +43,13 @@ public final class Refusals {
         return checkSize(subject, byteCount, "maxMessageBytes", limits.maxMessageBytes());
     }
 
+    /** Returns null if {@code minGain} is a fraction. */
+    public static @Nullable Failure checkMinGain(double minGain) {
+        return minGain >= 0 && minGain <= 1
+                ? null
+                : new Failure(ErrorCode.INVALID_ARGUMENT, "minGain is " + minGain + "; expected a number from 0 to 1");
+    }
+
     private static @Nullable Failure checkSize(String subject, long byteCount, String limitName, long limit) {
         return byteCount <= limit
                 ? null

@@ -12,7 +12,9 @@ import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.SiteTraffic;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +81,25 @@ public final class Views {
 
     public static Object describeMove(MailboxMove move) {
         return createObject("name", move.name(), "site", move.target().site());
+    }
+
+    public static @Nullable Object describeRebalancing(ClusterResponse.Rebalancing status) {
+        RebalancingPolicy policy = status.policy();
+        return policy == null
+                ? null
+                : createObject(
+                        "selector",
+                        policy.patterns(),
+                        "maxMovesPerMinute",
+                        policy.maxMovesPerMinute(),
+                        "minGain",
+                        policy.minGain(),
+                        "moveCount",
+                        status.moveCount(),
+                        "failureCount",
+                        status.failureCount(),
+                        "lastFailure",
+                        status.lastFailure());
     }
 
     public static Object describeSuspendedGroup(SuspendedGroup suspended) {

@@ -132,6 +132,7 @@ final class RandomRequests {
             case "boolean" -> random.nextBoolean();
             case "int", "Integer" -> (int) createNumber(name);
             case "long", "Long" -> createNumber(name);
+            case "double" -> isExtreme() ? pickElement(List.of(Double.NaN, -1.0, 1e300)) : random.nextDouble();
             case "String" -> pickElement(isExtreme() ? EXTREME_STRINGS : COMMON_STRINGS);
             case "byte[]" -> createBytes();
             case "Slice" -> createRuns();

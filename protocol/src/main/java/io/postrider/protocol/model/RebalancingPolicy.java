@@ -1,0 +1,18 @@
+package io.postrider.protocol.model;
+
+import java.util.List;
+
+/**
+ * Makes the cluster move mailboxes to the sites that send to them.
+ *
+ * @param patterns the names and globs of the mailboxes that may move
+ * @param maxMovesPerMinute the limit for the whole cluster
+ * @param minGain see {@link MoveGain#findBest}
+ */
+public record RebalancingPolicy(List<String> patterns, int maxMovesPerMinute, double minGain) {
+    public static final int DEFAULT_MAX_MOVES_PER_MINUTE = 1000;
+
+    public RebalancingPolicy {
+        patterns = List.copyOf(patterns);
+    }
+}
