@@ -95,15 +95,14 @@ public final class NodeCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--cluster or POSTRIDER_CLUSTER is required");
         }
         ClusterFile cluster = ClusterFile.read(clusterFile).withRole(Role.NODE);
-        MachineShare share = MachineShare.divideMachine(Runtime.getRuntime().availableProcessors(), nodeCount)
-                .asDeployed();
+        MachineShare share = MachineShare.divideMachine(Runtime.getRuntime().availableProcessors(), 1);
         List<Process> processes = new CopyOnWriteArrayList<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopProcesses(processes))));
         for (int index = 0; index < nodeCount; index++) {
             NodeOptions options = createNodeOptions(clusterFile, cluster, index);
-            processes.add(NodeLauncher.createAttachedProcess(
-                            NodeLauncher.createCommand("node-" + index, options, share, List.of()))
+            processes.add(NodeLauncher.createAttachedProcess(NodeLauncher.createCommand(
+                            "node-" + index, options, share.computeNodeShare(index, nodeCount), List.of()))
                     .redirectOutput(ProcessBuilder.Redirect.INHERIT)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start());

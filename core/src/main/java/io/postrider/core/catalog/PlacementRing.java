@@ -1,14 +1,17 @@
 package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,10 +23,11 @@ import java.util.TreeMap;
 final class PlacementRing {
     private final FailureDomain failureDomain;
     private final Map<Long, Position> positions = new HashMap<>();
+    private final List<NodeInfo> hosts;
 
     private record CellKey(String region, String site, String machine) {}
 
-    /** The active nodes of one failure domain, and the rings that contain it, from the smallest to the largest. */
+    /** The hosts of one failure domain, and the rings that contain it, from the smallest to the largest. */
     private static final class Cell {
         final List<NodeInfo> nodes = new ArrayList<>();
         final List<RingSlot> slots = new ArrayList<>();
@@ -41,6 +45,8 @@ final class PlacementRing {
     /** {@code nodes} are in the order of joining, so that a new node does not shift the others within their cell. */
     PlacementRing(List<Topology.NodeEntry> nodes, FailureDomain failureDomain) {
         this.failureDomain = failureDomain;
+        hosts = selectHosts(nodes, failureDomain);
+        Set<Long> hostIds = new HashSet<>(NodeInfo.listIds(hosts));
         Map<CellKey, Cell> cells = new TreeMap<>(Comparator.comparing(CellKey::region)
                 .thenComparing(CellKey::site)
                 .thenComparing(CellKey::machine));
@@ -50,7 +56,7 @@ final class PlacementRing {
                     new CellKey(node.region(), node.site(), failureDomain == FailureDomain.SITE ? "" : node.machine());
             Cell cell = cells.computeIfAbsent(key, _ -> new Cell());
             positions.put(node.id(), new Position(cell, cell.nodes.size()));
-            if (entry.state() == Topology.NodeState.ACTIVE) {
+            if (hostIds.contains(node.id())) {
                 cell.nodes.add(node);
             }
         }
@@ -64,7 +70,30 @@ final class PlacementRing {
         });
     }
 
-    /** Extends {@code initial} with the active nodes nearest to {@code origin}, up to {@code count} failure domains. */
+    private static List<NodeInfo> selectHosts(List<Topology.NodeEntry> nodes, FailureDomain failureDomain) {
+        List<NodeInfo> active = nodes.stream()
+                .filter(entry -> entry.state() == Topology.NodeState.ACTIVE)
+                .map(Topology.NodeEntry::info)
+                .toList();
+        List<NodeInfo> primaries =
+                active.stream().filter(node -> !node.isSecondary()).toList();
+        List<NodeInfo> independent = failureDomain.selectIndependent(primaries);
+        return independent.size() == Membership.REPLICA_COUNT
+                ? primaries
+                : active.stream()
+                        .filter(node -> !node.isSecondary() || failureDomain.isIndependent(node, independent))
+                        .toList();
+    }
+
+    /**
+     * Returns the nodes that may hold replicas of shards that they do not own: the active primary nodes, and secondary nodes
+     * only if a shard needs their failure domains.
+     */
+    List<NodeInfo> getHosts() {
+        return hosts;
+    }
+
+    /** Extends {@code initial} with the hosts nearest to {@code origin}, up to {@code count} failure domains. */
     List<NodeInfo> selectNearest(NodeInfo origin, List<NodeInfo> initial, int count) {
         List<NodeInfo> selected = new ArrayList<>(initial);
         Position position = Objects.requireNonNull(positions.get(origin.id()));

@@ -62,7 +62,7 @@ final class ShardAllocator {
                 createShards(computeGoal(ring, node, 0), node.getInfo(), usedLoops);
             }
         }
-        placeSystemShards(ring, activeNodes.stream().map(NodeRecord::getInfo).toList());
+        placeSystemShards(ring);
     }
 
     /** Returns whether the shard was replaced by a new one. */
@@ -134,16 +134,16 @@ final class ShardAllocator {
         return new Goal(info.id(), desiredIds, List.copyOf(nodeIds.subList(voterCount, nodeIds.size())));
     }
 
-    private void placeSystemShards(PlacementRing ring, List<NodeInfo> activeNodes) {
+    private void placeSystemShards(PlacementRing ring) {
         List<ShardRecord> shards = state.listSystemShards();
         List<List<NodeInfo>> replicaSets = new ArrayList<>();
         for (ShardRecord shard : shards) {
             List<NodeInfo> replicas =
                     new ArrayList<>(state.resolveNodes(shard.goal().desiredIds()));
-            replicas.removeIf(node -> !state.getNode(node.id()).isActive());
+            replicas.removeIf(node -> !node.isIn(ring.getHosts()));
             replicaSets.add(replicas);
         }
-        new SystemPlacement(activeNodes, state.getFailureDomain()).spreadReplicas(replicaSets);
+        new SystemPlacement(ring.getHosts(), state.getFailureDomain()).spreadReplicas(replicaSets);
         for (ShardRecord shard : shards) {
             List<NodeInfo> desired = replicaSets.get(shard.shardId());
             List<NodeInfo> nearest = ring.selectNearest(desired.getFirst(), desired, desired.size() + SPARE_COUNT);

@@ -47,11 +47,22 @@ final class OperationAdmission {
                 items.stream().filter(item -> !isLogged(item.request)).toList();
         List<Runnable> copies = new ArrayList<>();
         newItems.forEach(item -> waitingCopies.put(item.request, copies));
-        checkItems(operation, newItems, () -> {
+        checkItems(operation instanceof Operation.Move move ? excludeDisplacedShard(move) : operation, newItems, () -> {
             newItems.forEach(item -> waitingCopies.remove(item.request));
             onDone.run();
             copies.forEach(Runnable::run);
         });
+    }
+
+    /** The caller assumes that each shard is on its preferred leader, but this one may have failed over out of the target. */
+    private Operation.Move excludeDisplacedShard(Operation.Move move) {
+        if (move.target().matchesNode(leadership.context.node())) {
+            return move;
+        }
+        List<Integer> shardIds = move.acceptableShardIds().stream()
+                .filter(shardId -> shardId != leadership.state.shardId)
+                .toList();
+        return new Operation.Move(move.destinationShardId(), shardIds, move.target());
     }
 
     private boolean isLogged(DataRequest.Item request) {

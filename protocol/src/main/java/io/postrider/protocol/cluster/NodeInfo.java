@@ -8,8 +8,18 @@ import java.util.List;
  *
  * @param id a positive random number below 2^48, chosen when the data directory is created
  * @param loopCount the number of event loops, fixed when the data directory is created
+ * @param isSecondary whether the node shares the core of a primary node. Placement avoids such a node, because a second busy
+ *     log would split the core's batches. See journal/secondary-nodes.md.
  */
-public record NodeInfo(long id, String host, int port, int loopCount, String region, String site, String machine) {
+public record NodeInfo(
+        long id,
+        String host,
+        int port,
+        int loopCount,
+        String region,
+        String site,
+        String machine,
+        boolean isSecondary) {
     public NodeInfo {
         if (port < 0 || port > 65_535) {
             throw new IllegalArgumentException("port " + port + " is not from 0 to 65535");
@@ -17,6 +27,11 @@ public record NodeInfo(long id, String host, int port, int loopCount, String reg
         if (loopCount < 1) {
             throw new IllegalArgumentException("loopCount " + loopCount + " is not positive");
         }
+    }
+
+    /** Describes a primary node. */
+    public NodeInfo(long id, String host, int port, int loopCount, String region, String site, String machine) {
+        this(id, host, port, loopCount, region, site, machine, false);
     }
 
     public static List<Long> listIds(List<NodeInfo> nodes) {

@@ -1,7 +1,6 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -60,7 +59,7 @@ final class DirectoryCaller {
                 : new RelayedCall(relayShardId, directoryShardId, request, callback);
     }
 
-    /** Prefers the relays of this node's region. */
+    /** In each range of shard ids, the first shard of a primary node is a relay. Prefers those of this node's region. */
     private int chooseRelay(TopologySnapshot snapshot) {
         if (snapshot.getNodes().stream()
                         .filter(node -> node.state() == Topology.NodeState.ACTIVE)
@@ -70,12 +69,18 @@ final class DirectoryCaller {
         }
         IntArrayList localIds = new IntArrayList();
         IntArrayList remoteIds = new IntArrayList();
-        for (Topology.ShardEntry shard : snapshot.getShards()) {
-            int shardId = shard.membership().shardId();
-            Topology.NodeEntry owner = ShardIds.isDataShard(shardId) && shardId % SHARDS_PER_RELAY == 0
-                    ? snapshot.getNode(shard.preferredLeaderId())
-                    : null;
-            if (owner != null && owner.state() == Topology.NodeState.ACTIVE) {
+        int maxShardId = snapshot.getShards().stream()
+                .mapToInt(shard -> shard.membership().shardId())
+                .max()
+                .orElse(0);
+        int relayRange = 0;
+        for (int shardId = SHARDS_PER_RELAY; shardId <= maxShardId; shardId++) {
+            Topology.ShardEntry shard = shardId / SHARDS_PER_RELAY > relayRange ? snapshot.getShard(shardId) : null;
+            Topology.NodeEntry owner = shard == null ? null : snapshot.getNode(shard.preferredLeaderId());
+            if (owner != null
+                    && owner.state() == Topology.NodeState.ACTIVE
+                    && !owner.info().isSecondary()) {
+                relayRange = shardId / SHARDS_PER_RELAY;
                 (owner.info().region().equals(self.region()) ? localIds : remoteIds).add(shardId);
             }
         }

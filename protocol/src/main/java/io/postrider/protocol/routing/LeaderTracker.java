@@ -136,7 +136,7 @@ final class LeaderTracker {
     private void pingDirectly(NodeInfo node) {
         directPingAtNs = loop.getNanoTime();
         caller.callNode(node, shardId, new ClusterRequest.Ping(), MAX_ROUND_INTERVAL_MS, response -> {
-            if (response instanceof Response.Done && relay != null && node.equals(leader)) {
+            if (response instanceof Response.Leading && relay != null && node.equals(leader)) {
                 adoptPath(new Path(node, null));
             }
         });
@@ -315,6 +315,7 @@ final class LeaderTracker {
             voters.forEach(voter -> sites.add(voter.site()));
             nodes.stream()
                     .filter(node -> node.state() == Topology.NodeState.ACTIVE
+                            && !node.info().isSecondary()
                             && sites.add(node.info().site()))
                     .limit(REMOTE_RELAY_COUNT)
                     .forEach(node -> voters.forEach(voter -> pingPath(new Path(voter, node.info()))));
@@ -355,7 +356,7 @@ final class LeaderTracker {
                             .filter(voter -> voter.id() == notLeader.leaderId())
                             .forEach(voter -> pingPath(new Path(voter, path.node())));
                 }
-            } else if (response instanceof Response.Done) {
+            } else if (response instanceof Response.Leading) {
                 leaderPingTimeoutMs = Math.clamp(
                         2 * getElapsedMs(ping.sentAtNs()), MIN_LEADER_PING_TIMEOUT_MS, MAX_LEADER_PING_TIMEOUT_MS);
                 adoptPath(path);

@@ -75,6 +75,11 @@ final class RemoteTopologySource implements TopologySource {
             }
         }
         Collections.shuffle(candidates, loop.getRandom());
+        // Secondary nodes are called only if the first candidate fails.
+        candidates.stream()
+                .filter(node -> !node.isSecondary())
+                .findFirst()
+                .ifPresent(primary -> Collections.swap(candidates, 0, candidates.indexOf(primary)));
         if (lastResponder != null && candidates.remove(lastResponder)) {
             candidates.addFirst(lastResponder);
         }

@@ -2,21 +2,22 @@ package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -25,16 +26,17 @@ import java.util.function.Consumer;
  *
  * <p>Shards whose preferred leader also matches come first, because the others leave the target when leadership
  * returns. Only as many shards are probed as the caller can use, least assigned first, so the cost of a call does not
- * include a connection to every node.
+ * include a connection to every node. Secondary nodes are used only if the target names one or has no live primary node.
  */
 public final class TargetResolver {
-    /** Enough probes to notice, in a site of ordinary size, that a mailbox is at the target already. */
-    public static final int MIN_MOVE_PROBE_COUNT = 32;
+    /** Enough probes to find a machine with headroom. */
+    public static final int MIN_MOVE_PROBE_COUNT = 4;
 
     private static final int MAX_TOPOLOGY_AGE_MS = 2000;
     private static final int MAX_LEADER_AGE_MS = 500;
     private static final int PROBE_TIMEOUT_MS = 3000;
     private static final int MAX_LIVENESS_PROBES = 16;
+    private static final int MAX_CACHED_TARGETS = 4096;
     private static final Backoff RETRY_BACKOFF = new Backoff(20, 400);
     /** How long a matching node may be alive without leading a shard, as it is after a restart. */
     private static final int LEADERSHIP_TIMEOUT_MS = 45_000;
@@ -43,7 +45,9 @@ public final class TargetResolver {
     private final RpcCaller caller;
     private final ShardCaller shards;
     private final TopologySource topology;
-    private final Int2LongOpenHashMap assignmentCounts = new Int2LongOpenHashMap();
+    private final Map<Integer, ShardUsage> usagesByShard = new HashMap<>();
+    private final Map<TargetShards.Scope, TargetShards> cachedShards = new HashMap<>();
+    private long cachedTopologyVersion;
     private long topologyExpiresAtNs;
 
     TargetResolver(EventLoop loop, RpcCaller caller, ShardCaller shards, TopologySource topology) {
@@ -74,25 +78,49 @@ public final class TargetResolver {
         });
     }
 
+    private TargetShards findShards(TargetShards.Scope scope) {
+        TopologySnapshot snapshot = topology.getSnapshot();
+        if (snapshot.getVersion() != cachedTopologyVersion || cachedShards.size() >= MAX_CACHED_TARGETS) {
+            cachedTopologyVersion = snapshot.getVersion();
+            cachedShards.clear();
+        }
+        return cachedShards.computeIfAbsent(scope, _ -> new TargetShards(snapshot, scope));
+    }
+
+    private ShardUsage getUsage(int shardId) {
+        return usagesByShard.computeIfAbsent(shardId, _ -> new ShardUsage(shardId, loop.getNanoTime()));
+    }
+
+    /** Breaks ties randomly, so that different callers start at different shards. */
+    private List<ShardUsage> sortByAssignments(List<Integer> shardIds) {
+        List<ShardUsage> usages = new ArrayList<>(shardIds.size());
+        shardIds.forEach(shardId -> usages.add(getUsage(shardId)));
+        Collections.shuffle(usages, loop.getRandom());
+        usages.sort(Comparator.comparingLong(ShardUsage::getAssignmentCount));
+        return usages;
+    }
+
     private final class Resolution implements Cancellable {
         private final Target target;
         private final Consumer<Placement> onResolved;
         private final Consumer<Failure> onFailed;
         private final long startedAtNs = loop.getNanoTime();
         private final List<Cancellable> pendingSteps = new ArrayList<>();
-        private final List<Integer> preferredShardIds = new ArrayList<>();
-        private final List<Integer> otherShardIds = new ArrayList<>();
-        /** For each probed shard, whether its leader responded and matches. */
-        private final Map<Integer, Boolean> matchesByShard = new HashMap<>();
 
+        /** The probed shards whose leader responded and is eligible. */
+        private final Set<Integer> liveShardIds = new HashSet<>();
+
+        private TargetShards.Scope scope;
         private int probeCount;
         private int openProbeCount;
         private int retryCount;
+        private boolean probesOtherShards;
         private boolean refreshed;
         private boolean cancelled;
 
         Resolution(Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
             this.target = target;
+            scope = new TargetShards.Scope(target, target.node() != null);
             this.probeCount = probeCount;
             this.onResolved = onResolved;
             this.onFailed = onFailed;
@@ -107,14 +135,23 @@ public final class TargetResolver {
             if (cancelled) {
                 return;
             }
-            List<Integer> candidates = listCandidates();
-            matchesByShard.clear();
+            TargetShards matches = findShards(scope);
+            List<ShardUsage> candidates = sortByAssignments(matches.preferredIds);
+            if (probesOtherShards) {
+                candidates.addAll(sortByAssignments(matches.otherIds));
+            }
+            List<ShardUsage> probed = candidates.subList(0, Math.min(probeCount, candidates.size()));
+            liveShardIds.clear();
             openProbeCount = 0;
-            for (int shardId : candidates.subList(0, Math.min(probeCount, candidates.size()))) {
-                if (!recordLeader(shardId) || retryCount > 0) {
+            for (ShardUsage usage : probed) {
+                boolean needsLoad = probed.size() > 1 && usage.needsSample(loop.getNanoTime());
+                if (!recordLeader(usage.shardId) || needsLoad || retryCount > 0) {
                     openProbeCount++;
-                    pendingSteps.add(shards.callShard(shardId, new ClusterRequest.Ping(), _ -> {
-                        recordLeader(shardId);
+                    pendingSteps.add(shards.callShard(usage.shardId, new ClusterRequest.Ping(), response -> {
+                        recordLeader(usage.shardId);
+                        if (response instanceof Response.Leading leading) {
+                            usage.offerSample(leading.cpuPercent(), loop.getNanoTime());
+                        }
                         if (--openProbeCount == 0) {
                             chooseShards();
                         }
@@ -128,94 +165,62 @@ public final class TargetResolver {
             }
         }
 
-        private List<Integer> listCandidates() {
-            preferredShardIds.clear();
-            otherShardIds.clear();
-            for (Topology.ShardEntry shard : topology.getSnapshot().getShards()) {
-                int shardId = shard.membership().shardId();
-                List<Integer> shardIds = null;
-                for (NodeInfo voter : shard.membership().voters()) {
-                    if (shardIds != preferredShardIds && isEligible(voter)) {
-                        shardIds = voter.id() == shard.preferredLeaderId() ? preferredShardIds : otherShardIds;
-                    }
-                }
-                if (shardIds != null && ShardIds.isDataShard(shardId) && isActive(shard.preferredLeaderId())) {
-                    shardIds.add(shardId);
-                }
-            }
-            List<Integer> candidates = new ArrayList<>();
-            for (List<Integer> shardIds : List.of(preferredShardIds, otherShardIds)) {
-                Collections.shuffle(shardIds, loop.getRandom());
-                shardIds.sort(Comparator.comparingLong(shardId -> assignmentCounts.get((int) shardId)));
-                candidates.addAll(shardIds);
-            }
-            return candidates;
-        }
-
-        private boolean isEligible(NodeInfo node) {
-            return target.matchesNode(node) && isActive(node.id());
-        }
-
-        private boolean isActive(long nodeId) {
-            Topology.NodeEntry entry = topology.getSnapshot().getNode(nodeId);
-            return entry == null || entry.state() == Topology.NodeState.ACTIVE;
-        }
-
         /** Returns whether the leader of {@code shardId} is known. */
         private boolean recordLeader(int shardId) {
             NodeInfo leader = shards.getConfirmedLeader(shardId, MAX_LEADER_AGE_MS);
-            matchesByShard.put(shardId, leader != null && isEligible(leader));
+            if (leader != null && findShards(scope).isEligible(leader)) {
+                liveShardIds.add(shardId);
+            } else {
+                liveShardIds.remove(shardId);
+            }
             return leader != null;
         }
 
         private void chooseShards() {
             cancelSteps();
-            List<Integer> preferred = filterMatches(preferredShardIds);
-            List<Integer> destinations = preferred.isEmpty() ? filterMatches(otherShardIds) : preferred;
+            TargetShards matches = findShards(scope);
+            List<Integer> preferred = filterLiveShards(matches.preferredIds);
+            List<Integer> destinations = preferred.isEmpty() ? filterLiveShards(matches.otherIds) : preferred;
             if (!destinations.isEmpty()) {
-                onResolved.accept(new Placement(
-                        destinations, listAcceptableShards(destinations), id -> assignmentCounts.addTo(id, 1)));
-            } else if (probeCount < preferredShardIds.size() + otherShardIds.size()) {
-                probeCount *= 8;
+                List<Integer> acceptable = new ArrayList<>(matches.acceptableIds);
+                if (preferred.isEmpty()) {
+                    acceptable.addAll(destinations);
+                }
+                onResolved.accept(new Placement(target, sortByAssignments(destinations), acceptable));
+            } else if (!probesOtherShards || probeCount < matches.countCandidates()) {
+                probesOtherShards = true;
+                probeCount = Math.clamp(8L * probeCount, 1, Integer.MAX_VALUE);
                 probeShards();
             } else if (!refreshed) {
                 refreshTopology();
             } else if (target.equals(Target.ANY) || topology.getSnapshot().getVersion() == 0) {
                 scheduleRetry();
             } else if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs) > LEADERSHIP_TIMEOUT_MS) {
-                failResolution("no matching node leads a shard");
+                widenScopeOrFail("no matching node leads a shard");
             } else {
                 probeNodes();
             }
         }
 
-        private List<Integer> filterMatches(List<Integer> shardIds) {
-            return shardIds.stream()
-                    .filter(shardId -> matchesByShard.getOrDefault(shardId, false))
-                    .toList();
+        private List<Integer> filterLiveShards(List<Integer> shardIds) {
+            return shardIds.stream().filter(liveShardIds::contains).toList();
         }
 
-        /** Adds the shards that were not probed, assuming the preferred leader where no other is known. */
-        private List<Integer> listAcceptableShards(List<Integer> destinations) {
-            List<Integer> acceptable = new ArrayList<>(destinations);
-            for (int shardId : preferredShardIds) {
-                NodeInfo leader = shards.getConfirmedLeader(shardId, Long.MAX_VALUE);
-                if (!matchesByShard.containsKey(shardId) && (leader == null || isEligible(leader))) {
-                    acceptable.add(shardId);
-                }
-            }
-            return acceptable;
+        private List<NodeInfo> listEligibleNodes(TargetShards.Scope nodeScope) {
+            TargetShards matches = findShards(nodeScope);
+            List<NodeInfo> nodes = new ArrayList<>();
+            topology.getSnapshot().getNodes().forEach(node -> nodes.add(node.info()));
+            nodes.removeIf(node -> !matches.isEligible(node));
+            return nodes;
         }
 
         /** Retries if a matching node is alive, since it will lead its shards again. */
         private void probeNodes() {
-            List<NodeInfo> nodes = new ArrayList<>();
-            topology.getSnapshot().getNodes().forEach(node -> nodes.add(node.info()));
-            nodes.removeIf(node -> !isEligible(node));
+            List<NodeInfo> nodes = listEligibleNodes(scope);
             Collections.shuffle(nodes, loop.getRandom());
             openProbeCount = Math.min(nodes.size(), MAX_LIVENESS_PROBES);
             if (openProbeCount == 0) {
-                failResolution("no active node matches it");
+                widenScopeOrFail("no active node matches it");
                 return;
             }
             Request ping = new ClusterRequest.Ping();
@@ -224,7 +229,7 @@ public final class TargetResolver {
                     if (!(response instanceof Failure)) {
                         scheduleRetry();
                     } else if (--openProbeCount == 0) {
-                        failResolution("no matching node responds");
+                        widenScopeOrFail("no matching node responds");
                     }
                 }));
             }
@@ -235,7 +240,15 @@ public final class TargetResolver {
             pendingSteps.add(RETRY_BACKOFF.scheduleRetry(loop, retryCount++, this::refreshTopology));
         }
 
-        private void failResolution(String reason) {
+        private void widenScopeOrFail(String reason) {
+            TargetShards.Scope widerScope = new TargetShards.Scope(target, true);
+            if (!scope.includesSecondaries()
+                    && listEligibleNodes(widerScope).stream().anyMatch(NodeInfo::isSecondary)) {
+                cancelSteps();
+                scope = widerScope;
+                probeShards();
+                return;
+            }
             cancel();
             onFailed.accept(new Failure(
                     ErrorCode.NO_LIVE_NODE, "target " + target.formatLabels() + " has no live node: " + reason));

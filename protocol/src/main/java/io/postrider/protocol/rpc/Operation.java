@@ -3,6 +3,7 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Target;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +63,15 @@ public sealed interface Operation {
 
     /**
      * Returns {@code Located} once the mailbox serves on one of {@code acceptableShardIds}. If it is on none of them
-     * when this move's turn comes, it moves to {@code destinationShardId}.
+     * when this move's turn comes, it moves to {@code destinationShardId}. A leader outside {@code target} removes its
+     * own shard from the list.
      */
     @Tag(10)
-    record Move(int destinationShardId, List<Integer> acceptableShardIds) implements Deduplicated {}
+    record Move(int destinationShardId, List<Integer> acceptableShardIds, Target target) implements Deduplicated {
+        public Move(int destinationShardId, List<Integer> acceptableShardIds) {
+            this(destinationShardId, acceptableShardIds, Target.ANY);
+        }
+    }
 
     /**
      * With {@code awaitResult}, stays {@code Pending} until the name is free. It then returns {@code NotHere}, and the

@@ -6,7 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. Any request may be answered with a {@link Failure} or {@link NotLeader}. */
 public sealed interface Response
-        permits Response.Done, Response.NotLeader, Failure, DataResponse, DirectoryResponse, ClusterResponse {
+        permits Response.Done,
+                Response.NotLeader,
+                Response.Leading,
+                Failure,
+                DataResponse,
+                DirectoryResponse,
+                ClusterResponse {
     Done DONE = new Done();
 
     @Tag(1)
@@ -20,4 +26,8 @@ public sealed interface Response
      */
     @Tag(2)
     record NotLeader(long leaderId, @Nullable Membership membership) implements Response {}
+
+    /** A leader's answer to a ping. {@code cpuPercent} is the recent load of its machine, from all programs. */
+    @Tag(3)
+    record Leading(int cpuPercent) implements Response {}
 }

@@ -91,7 +91,7 @@ public final class ModelShards {
 
     Response serveRequest(int shardId, Request request) {
         return switch (request) {
-            case ClusterRequest.Ping _ -> Response.DONE;
+            case ClusterRequest.Ping _ -> new Response.Leading(0);
             case DataRequest.Reconcile _ -> Response.DONE;
             case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);
             case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names());

@@ -6,6 +6,7 @@ import io.postrider.protocol.routing.TopologyPoller;
 import io.postrider.transport.Addresses;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,6 +40,7 @@ final class NodeSample {
         Collections.shuffle(nodes, router.getLoop().getRandom());
         addresses = nodes.stream()
                 .filter(node -> node.state() == Topology.NodeState.ACTIVE)
+                .sorted(Comparator.comparing(node -> node.info().isSecondary()))
                 .limit(MAX_NODE_COUNT)
                 .map(node ->
                         Addresses.formatAddress(node.info().host(), node.info().port()))

@@ -2,6 +2,7 @@ package io.postrider.server.local;
 
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.disk.FileDisk;
+import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeOptions;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
@@ -160,8 +161,12 @@ public final class LocalCluster implements AutoCloseable {
                 node.site(),
                 node.machine(),
                 controller.getLogFile().toString());
+        int machineCount = nodes.getLast().machineIndex() + 1;
+        int nodesPerMachine = nodes.size() / machineCount;
+        MachineShare share = options.computeMachineShare(node.machineIndex(), machineCount)
+                .computeNodeShare(node.index() % nodesPerMachine, nodesPerMachine);
         try {
-            controller.startIfDown(nodeOptions, options.computeShare(node.machineIndex(), nodes.size()), options);
+            controller.startIfDown(nodeOptions, share, options);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

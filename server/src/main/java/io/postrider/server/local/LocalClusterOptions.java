@@ -117,14 +117,13 @@ public final class LocalClusterOptions {
                 : machineCpus.get(machineIndex).stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 
-    MachineShare computeShare(int machineIndex, int totalNodeCount) {
-        MachineShare share = MachineShare.divideMachine(countServerCpus(), totalNodeCount);
+    MachineShare computeMachineShare(int machineIndex, int totalMachineCount) {
+        MachineShare share = MachineShare.divideMachine(countServerCpus(), totalMachineCount);
         if (machineCpus.isEmpty()) {
             return share;
         }
-        double coreCount = (double) machineCpus.get(machineIndex).size() * machineCpus.size() / totalNodeCount;
-        return new MachineShare(coreCount, Math.min(share.memoryBytes(), (long) (coreCount * MACHINE_BYTES_PER_CPU)))
-                .asDeployed();
+        int coreCount = machineCpus.get(machineIndex).size();
+        return new MachineShare(coreCount, Math.min(share.memoryBytes(), coreCount * MACHINE_BYTES_PER_CPU));
     }
 
     private int countServerCpus() {

@@ -79,7 +79,8 @@ final class CandidateSearch {
         }
         Collections.shuffle(nodes, router.getLoop().getRandom());
         List<NodeInfo> sample = new ArrayList<>(nodes.stream()
-                .sorted(Comparator.comparing((NodeInfo node) -> !node.region().equals(self.region()))
+                .sorted(Comparator.comparing(NodeInfo::isSecondary)
+                        .thenComparing(node -> !node.region().equals(self.region()))
                         .thenComparing(node -> !node.site().equals(self.site())))
                 .filter(isUseful)
                 .limit(NEAREST_CANDIDATE_COUNT)

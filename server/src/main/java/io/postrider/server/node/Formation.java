@@ -90,7 +90,8 @@ final class Formation {
     }
 
     void addCandidate(NodeEntry entry) {
-        if (candidates.size() < MAX_CANDIDATE_COUNT
+        if (!entry.info().isSecondary()
+                && candidates.size() < MAX_CANDIDATE_COUNT
                 && candidates.put(entry.info().id(), new Candidate(entry, new Stopwatch(router.getLoop()))) == null) {
             tryPropose();
         }

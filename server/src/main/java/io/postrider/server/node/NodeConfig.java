@@ -5,11 +5,13 @@ import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * What a node is told when it starts.
  *
  * @param seeds addresses with node id 0; every node of a cluster must have the same set
+ * @param cpuPercent gives any thread the recent load of the node's machine
  */
 public record NodeConfig(
         NodeInfo node,
@@ -17,4 +19,5 @@ public record NodeConfig(
         List<NodeInfo> seeds,
         FailureDomain failureDomain,
         RequestValidator validator,
-        NodeSettings settings) {}
+        NodeSettings settings,
+        IntSupplier cpuPercent) {}

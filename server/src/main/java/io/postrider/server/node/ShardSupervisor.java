@@ -185,12 +185,14 @@ final class ShardSupervisor {
 
     /** A leader that is cut off from its followers must not keep its callers from looking for a successor. */
     private void answerPing(Consumer<Response> responder) {
+        Response response =
+                new Response.Leading(loop.getAgent().getConfig().cpuPercent().getAsInt());
         if (replica.getPendingBytes() > 0
                 && replica.getStatus().followers().stream()
                         .allMatch(follower -> follower.silenceMs() >= MIN_ISOLATION_MS)) {
-            replica.confirmLeadership(() -> responder.accept(Response.DONE));
+            replica.confirmLeadership(() -> responder.accept(response));
         } else {
-            responder.accept(Response.DONE);
+            responder.accept(response);
         }
     }
 

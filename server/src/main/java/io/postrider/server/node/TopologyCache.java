@@ -96,6 +96,11 @@ final class TopologyCache {
 
     /** Answers a client. Whole copies are rate-limited, and the excess is redirected to other mirrors. */
     void serveClient(long afterVersion, Role role, Consumer<Response> responder) {
+        // The cost of a copy follows the size of the refreshed topology.
+        refresh(() -> answerClient(afterVersion, role, responder));
+    }
+
+    private void answerClient(long afterVersion, Role role, Consumer<Response> responder) {
         Assignment assignment = agent.getRegistration().getAssignment();
         if (afterVersion == 0
                 && assignment != null
@@ -105,7 +110,7 @@ final class TopologyCache {
             responder.accept(
                     new Response.NotLeader(0, mirrors.get(loop.getRandom().nextInt(1, mirrors.size()))));
         } else {
-            refresh(() -> responder.accept(new ClusterResponse.TopologyChanges(listChanges(afterVersion, role))));
+            responder.accept(new ClusterResponse.TopologyChanges(listChanges(afterVersion, role)));
         }
     }
 

@@ -10,15 +10,20 @@ import java.util.stream.LongStream;
 /**
  * The cores and memory that one node may use, from which its JVM options and thread counts follow.
  *
- * @param isDeployed whether sustained throughput matters more than the first minute, unlike in a local cluster
+ * @param isSecondary whether the node only shares the core of a primary node
  */
-public record MachineShare(double coreCount, long memoryBytes, boolean isDeployed) {
+public record MachineShare(double coreCount, long memoryBytes, boolean isSecondary) {
+    /** The boolean system property that marks a secondary node. */
+    static final String SECONDARY_PROPERTY = "postrider.secondary";
+
+    /** The memory of a node without mailboxes, including its worker process. */
+    private static final long IDLE_NODE_BYTES = 256L << 20;
+
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 12 << 10;
-    /** Up to this heap size a full collection by one thread is shorter than an election timeout. */
-    private static final long MAX_SERIAL_HEAP_MIB = 1 << 10;
+    /** G1's default regions for heaps in this range make a frame of entries humongous, and those start marking cycles. */
+    private static final long MIN_SMALL_REGION_HEAP_MIB = 1 << 10;
 
-    /** G1's default regions for such a heap make a frame of entries humongous, and those start marking cycles. */
     private static final long MAX_SMALL_REGION_HEAP_MIB = 4 << 10;
 
     /** Page faults on untouched heap triple the pauses on a virtual machine. With fewer cores, start-up time matters more. */
@@ -67,51 +72,42 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
             List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1", "-XX:SurvivorRatio=3");
 
     /**
-     * For nodes that outnumber the cores. The C2 compiler would take the core from the event loops for
-     * minutes, and a small young generation keeps pauses short. See journal/scale-machines.md.
+     * For a node with less than two cores. The C2 compiler would take the core from the event loop for minutes, and a small
+     * young generation keeps pauses short. The last two options keep the code cache from starting full collections. See
+     * journal/scale-machines.md.
      */
-    private static final List<String> SHARED_CORE_OPTIONS = List.of(
-            "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-Xmn12m", "-XX:MaxTenuringThreshold=1");
-
-    /**
-     * For deployed nodes that have a third of a core or more, but less than one. C2 triples the speed of the JavaScript
-     * interpreter, and these limits make it cheap to run. See journal/scale-machines.md and journal/hot-mailbox.md.
-     */
-    private static final List<String> DEPLOYED_SHARED_CORE_OPTIONS = List.of(
-            "-XX:Tier0InvokeNotifyFreqLog=4",
-            "-XX:Tier3InvocationThreshold=20",
-            "-XX:Tier3MinInvocationThreshold=10",
-            "-XX:Tier3CompileThreshold=200",
-            "-XX:FreqInlineSize=50",
-            "-XX:InlineSmallCode=500",
-            "-XX:MaxInlineLevel=6",
-            "-XX:LoopOptsCount=5",
-            "-XX:LoopUnrollLimit=0",
-            "-D" + CompilerPriority.ENABLED_PROPERTY + "=true",
-            // Ordinary traffic reaches this, so the code is usually compiled before a hot mailbox arrives.
-            "-Dpostrider.compilationThreshold=200000",
-            // Graal's thread then never exits, and so keeps its priority.
-            "-Dpolyglot.engine.CompilerIdleDelay=0",
-            // The low thresholds above would have C1 compile most of Graal.
-            "-XX:CompileCommand=quiet",
-            "-XX:CompileCommand=CompileThresholdScaling,jdk.graal.*::*,20.0",
-            "-XX:CompileCommand=CompileThresholdScaling,jdk.vm.ci.*::*,20.0",
-            "-Xmn40m",
-            "-XX:MaxTenuringThreshold=1");
+    private static final List<String> ONE_CORE_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CompileThresholdScaling=0.1",
+            "-Xmn12m",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:ReservedCodeCacheSize=240m",
+            "-XX:SweeperThreshold=90");
 
     public MachineShare(double coreCount, long memoryBytes) {
         this(coreCount, memoryBytes, false);
     }
 
-    public MachineShare asDeployed() {
-        return new MachineShare(coreCount, memoryBytes, true);
+    /**
+     * Returns the share of one of the {@code nodeCount} nodes of the machine that this share describes. One node per core is
+     * primary. A secondary node may grow to an equal part of the memory, but the primary nodes assume that it stays idle.
+     */
+    public MachineShare computeNodeShare(int nodeIndex, int nodeCount) {
+        int primaryCount = Math.clamp((int) coreCount, 1, nodeCount);
+        long equalBytes = memoryBytes / nodeCount;
+        if (nodeIndex >= primaryCount) {
+            return new MachineShare(coreCount / nodeCount, equalBytes, true);
+        }
+        long secondaryBytes = (nodeCount - primaryCount) * Math.min(equalBytes, IDLE_NODE_BYTES);
+        return new MachineShare(coreCount / primaryCount, (memoryBytes - secondaryBytes) / primaryCount);
     }
 
-    /** Divides {@code coreCount} cores and this machine's memory, or its container's, among {@code nodeCount} nodes. */
-    public static MachineShare divideMachine(int coreCount, int nodeCount) {
+    /** Divides {@code coreCount} cores and this machine's memory, or its container's, into {@code partCount} parts. */
+    public static MachineShare divideMachine(int coreCount, int partCount) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return new MachineShare((double) coreCount / nodeCount, memoryBytes / nodeCount);
+        return new MachineShare((double) coreCount / partCount, memoryBytes / partCount);
     }
 
     /** More loops than this would only make batches smaller: handlers and disk writes have threads of their own. */
@@ -157,13 +153,13 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
         long initialHeapMib = heapMib / 4;
         if (hasDefaultHeap) {
             options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + initialHeapMib + "m"));
-            if (heapMib > MAX_SERIAL_HEAP_MIB && heapMib <= MAX_SMALL_REGION_HEAP_MIB) {
+            if (processorCount > 1 && heapMib > MIN_SMALL_REGION_HEAP_MIB && heapMib <= MAX_SMALL_REGION_HEAP_MIB) {
                 options.add("-XX:G1HeapRegionSize=4m");
             }
         }
-        if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(
-                    processorCount == 1 && heapMib <= MAX_SERIAL_HEAP_MIB ? List.of("-XX:+UseSerialGC") : G1_OPTIONS);
+        boolean hasDefaultCollector = overrides.stream().noneMatch(MachineShare::selectsCollector);
+        if (hasDefaultCollector && processorCount > 1) {
+            options.addAll(G1_OPTIONS);
             if (processorCount >= MIN_PRE_TOUCH_CORE_COUNT && processorCount < MIN_SHORT_PAUSE_CORE_COUNT) {
                 options.addAll(LONGER_PAUSE_OPTIONS);
                 if (hasDefaultHeap) {
@@ -171,13 +167,22 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isDeploye
                 }
             }
         }
-        if (coreCount < 1) {
-            options.addAll(isDeployed && coreCount >= 1.0 / 3 ? DEPLOYED_SHARED_CORE_OPTIONS : SHARED_CORE_OPTIONS);
+        if (processorCount == 1) {
+            ONE_CORE_OPTIONS.stream()
+                    .filter(option -> hasDefaultCollector || !selectsCollector(option))
+                    .forEach(options::add);
         } else {
             options.add("-XX:CompileCommand=quiet");
             METHODS_WITHOUT_INLINING.forEach(pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));
         }
+        if (isSecondary) {
+            options.add("-D" + SECONDARY_PROPERTY + "=true");
+        }
         options.addAll(overrides);
         return options;
+    }
+
+    private static boolean selectsCollector(String option) {
+        return option.matches("-XX:\\+Use\\w+GC");
     }
 }

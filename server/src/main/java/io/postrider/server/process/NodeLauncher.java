@@ -22,6 +22,8 @@ public final class NodeLauncher {
     /** {@code label} comes first on the command line, where {@code ps} and {@link ProcessHandle} show it. */
     public static List<String> createCommand(
             String label, NodeOptions options, MachineShare share, List<String> jvmOptions) throws IOException {
+        // Nodes without a log file share their launcher's standard error.
+        String logLabel = options.logFile().isEmpty() ? " '" + label + "'" : "";
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 formatLabelOption(label),
@@ -30,7 +32,7 @@ public final class NodeLauncher {
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dstderr.encoding=UTF-8",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
-                "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+                "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX" + logLabel,
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
         Stream<String> inherited = Arrays.stream(

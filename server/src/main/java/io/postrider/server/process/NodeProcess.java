@@ -49,6 +49,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodePageAllocator pages;
     private final Transport transport;
     private final NodeRuntime runtime;
+    private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime);
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 
@@ -70,7 +71,8 @@ final class NodeProcess implements NodeMonitor {
                 directory.getIdentity().loopCount(),
                 options.region(),
                 options.site(),
-                options.machine());
+                options.machine(),
+                Boolean.getBoolean(MachineShare.SECONDARY_PROPERTY));
         DuplicateNodeCheck.requireOriginalStopped(cluster, directory.getPath(), self);
         boolean isRestart = Files.exists(directory.getLoopDirectory(0));
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
@@ -81,7 +83,8 @@ final class NodeProcess implements NodeMonitor {
                 cluster.listSeedNodes(),
                 cluster.failureDomain(),
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
-                settings);
+                settings,
+                cpuLoad::measureBusyPercent);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
@@ -138,11 +141,11 @@ final class NodeProcess implements NodeMonitor {
     void runMaintenance() throws InterruptedException {
         String loggedReason = null;
         HeapExpansion heapExpansion = new HeapExpansion();
-        CompilerPriority compilerPriority = CompilerPriority.createForNode();
         while (true) {
-            compilerPriority.updateThreads();
             Thread.sleep(Duration.ofSeconds(2));
             heapExpansion.updateFreeRatio();
+            // Bounds the window of the next measurement.
+            cpuLoad.measureBusyPercent();
             String reason = runtime.getWaitReason();
             if (!reason.equals(loggedReason)) {
                 LOGGER.info("{}", reason.isEmpty() ? "Serving" : "Waiting: " + reason);

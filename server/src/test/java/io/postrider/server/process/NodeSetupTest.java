@@ -35,17 +35,32 @@ class NodeSetupTest {
         assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of())).contains("-Xmx768m", "-XX:+UseSerialGC");
         assertThat(MachineShare.divideMachine(1, 2).createJvmOptions(List.of()))
                 .contains("-XX:ActiveProcessorCount=1", "-XX:TieredStopAtLevel=1");
-        assertThat(MachineShare.divideMachine(1, 2).asDeployed().createJvmOptions(List.of()))
-                .contains("-XX:MaxInlineLevel=6")
+        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of()))
+                .contains("-Xmx3072m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                .doesNotContain("-XX:+UseG1GC");
+        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of("-XX:+UseG1GC")))
+                .doesNotContain("-XX:+UseSerialGC");
+        assertThat(new MachineShare(2, 8L << 30).createJvmOptions(List.of()))
+                .contains("-Xmx3072m", "-XX:+UseG1GC")
                 .doesNotContain("-XX:TieredStopAtLevel=1");
-        assertThat(MachineShare.divideMachine(1, 4).asDeployed().createJvmOptions(List.of()))
-                .contains("-XX:TieredStopAtLevel=1");
-        assertThat(MachineShare.divideMachine(2, 2).createJvmOptions(List.of()))
-                .doesNotContain("-XX:TieredStopAtLevel=1");
-        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of())).contains("-Xmx3072m", "-XX:+UseG1GC");
         assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC")))
                 .filteredOn(option -> option.matches("-Xm.*|.*GC.*"))
                 .containsExactly("-Xmx64m", "-XX:+UseZGC");
+    }
+
+    @Test
+    void oneNodePerCoreIsPrimaryAndGetsMostOfTheMemory() {
+        MachineShare machine = new MachineShare(2, 8L << 30);
+        assertThat(List.of(0, 1, 2, 3))
+                .map(index -> machine.computeNodeShare(index, 4))
+                .containsExactly(
+                        new MachineShare(1, 3840L << 20),
+                        new MachineShare(1, 3840L << 20),
+                        new MachineShare(0.5, 2L << 30, true),
+                        new MachineShare(0.5, 2L << 30, true));
+        assertThat(machine.computeNodeShare(0, 1)).isEqualTo(machine);
+        assertThat(new MachineShare(0.4, 1L << 30).computeNodeShare(0, 2).isSecondary())
+                .isFalse();
     }
 
     @Test

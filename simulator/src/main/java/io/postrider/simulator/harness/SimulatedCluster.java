@@ -41,6 +41,7 @@ public final class SimulatedCluster {
     final List<ClusterObserver> observers = new ArrayList<>();
 
     FailureDomain failureDomain = FailureDomain.MACHINE;
+    int coresPerMachine = Integer.MAX_VALUE;
 
     private final Scheduler scheduler;
     private final ClusterSpec spec;
@@ -108,6 +109,11 @@ public final class SimulatedCluster {
 
     public void setFailureDomain(FailureDomain failureDomain) {
         this.failureDomain = failureDomain;
+    }
+
+    /** Makes the nodes beyond {@code coreCount} of each machine secondary, from their next start. */
+    public void setCoresPerMachine(int coreCount) {
+        coresPerMachine = coreCount;
     }
 
     public void addObserver(ClusterObserver observer) {

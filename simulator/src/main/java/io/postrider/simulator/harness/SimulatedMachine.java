@@ -26,6 +26,7 @@ public final class SimulatedMachine {
     private final String site;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private long maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
+    private int cpuPercent;
     private int createdNodeCount;
     private int remainingCrashPoints;
     private Runnable crash = () -> {};
@@ -81,6 +82,15 @@ public final class SimulatedMachine {
     /** Returns no node after {@link #destroy}. */
     public List<SimulatedNode> getNodes() {
         return nodes;
+    }
+
+    int getCpuPercent() {
+        return cpuPercent;
+    }
+
+    /** Sets the load that the nodes report. It does not slow them. */
+    public void setCpuPercent(int cpuPercent) {
+        this.cpuPercent = cpuPercent;
     }
 
     long getMaxDiskLatencyNanos() {

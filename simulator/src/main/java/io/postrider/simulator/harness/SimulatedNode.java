@@ -116,6 +116,16 @@ public final class SimulatedNode {
         if (process != null) {
             return;
         }
+        boolean isSecondary = machine.getNodes().indexOf(this) >= cluster.coresPerMachine;
+        info = new NodeInfo(
+                info.id(),
+                info.host(),
+                info.port(),
+                info.loopCount(),
+                info.region(),
+                info.site(),
+                info.machine(),
+                isSecondary);
         cluster.getScheduler().trace(() -> "starting " + this + " as " + info.getName());
         machine.getHost().setPowered(true);
         SimulatedProcess started = new SimulatedProcess(cluster.getScheduler(), machine.getHost(), label);
@@ -131,7 +141,8 @@ public final class SimulatedNode {
                 List.copyOf(cluster.getSeeds()),
                 cluster.failureDomain,
                 new RequestValidator(spec.limits(), false),
-                spec.settings());
+                spec.settings(),
+                machine::getCpuPercent);
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {
             @Override
             public ShardService decorateService(int shardId, ShardService service) {

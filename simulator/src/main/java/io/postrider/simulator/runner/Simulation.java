@@ -29,6 +29,7 @@ public final class Simulation {
         scheduler = new Scheduler(seed);
         scheduler.setMaxEventCount(MAX_EVENT_COUNT);
         checked = CheckedCluster.create(scheduler, RandomSpecs.drawClusterSpec(scheduler), properties);
+        checked.cluster().setCoresPerMachine(1 + Math.floorMod(seed, 2));
     }
 
     public Scheduler getScheduler() {

@@ -25,9 +25,12 @@ class MoveThrottlingTest {
             stream.sendMessage(20 << 10);
         }
         scenario.waitUntilAnswered(stream);
-        for (int index = 0; index < 400; index++) {
-            scenario.scheduler.scheduleMicros(250L * index, () -> stream.sendMessage(messageBytes));
-        }
+        // The burst starts with the copy, however long the steps before it take.
+        var _ = scenario.runAtStep("ReserveMailbox", () -> {
+            for (int index = 0; index < 400; index++) {
+                scenario.scheduler.scheduleMicros(250L * index, () -> stream.sendMessage(messageBytes));
+            }
+        });
         scenario.startTraffic(stream, 5000);
 
         scenario.moveMailbox(MAILBOX, scenario.getMachine(1));
