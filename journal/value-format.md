@@ -35,9 +35,9 @@ committed whole.
 ## Testing
 
 Seeded properties check that the Java, JavaScript and JSON codecs produce the same bytes. Jazzer 0.30.0 ran 1,232,478
-inputs in 61 s without a finding. With Jazzer and the `script` module's test class path in `CLASSPATH`:
+inputs in 61 s without a finding. With Jazzer and the `cli` module's test class path in `CLASSPATH`:
 
 ```sh
-java com.code_intelligence.jazzer.Jazzer --target_class=io.postrider.script.ValueDecoderFuzzer \
+java com.code_intelligence.jazzer.Jazzer --target_class=io.postrider.cli.value.ValueDecoderFuzzer \
   '--instrumentation_includes=io.postrider.**' '--custom_hook_includes=io.postrider.**' -max_total_time=60
 ```

@@ -115,18 +115,20 @@ class JavaScriptReloadTest {
 
     @Test
     void randomProgramsDoNotDependOnReloads() {
-        for (int seed = Integer.getInteger("firstSeed", 0); seed < PROGRAM_COUNT; seed++) {
-            SplittableRandom random = new SplittableRandom(seed);
-            String cases = IntStream.range(0, STATEMENT_COUNT)
-                    .mapToObj(index -> "case " + index + ": { " + generateStatement(random) + "; break; }")
-                    .collect(Collectors.joining("\n", "// seed " + seed + "\n", ""));
-            List<List<Integer>> bodies = Stream.concat(
-                            Stream.generate(() -> List.of(random.nextInt(STATEMENT_COUNT), random.nextInt(3)))
-                                    .limit(24),
-                            Stream.of(List.of(-1, 0)))
-                    .toList();
-            ReloadComparison.compareSchedules(defineGroup(PROGRAM.replace("CASES", cases)), bodies);
-        }
+        IntStream.range(0, PROGRAM_COUNT).forEach(this::compareProgram);
+    }
+
+    void compareProgram(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        String cases = IntStream.range(0, STATEMENT_COUNT)
+                .mapToObj(index -> "case " + index + ": { " + generateStatement(random) + "; break; }")
+                .collect(Collectors.joining("\n", "// seed " + seed + "\n", ""));
+        List<List<Integer>> bodies = Stream.concat(
+                        Stream.generate(() -> List.of(random.nextInt(STATEMENT_COUNT), random.nextInt(3)))
+                                .limit(24),
+                        Stream.of(List.of(-1, 0)))
+                .toList();
+        ReloadComparison.compareSchedules(defineGroup(PROGRAM.replace("CASES", cases)), bodies);
     }
 
     /** These values either survive a reload or fail the commit; none may change silently. */

@@ -17,6 +17,9 @@ import org.graalvm.polyglot.proxy.ProxyArray;
 
 /** Decodes values through one {@code JSON.parse}, which unlike the handlers' decoder is not interpreted. */
 final class PolyglotDecoder {
+    /** From this length, an array of numbers is faster as a buffer than as text. */
+    private static final int MIN_PACKED_LENGTH = 64;
+
     private final ScriptCodec codec;
     private final ValueReader reader;
     private final StringBuilder text = new StringBuilder("[[");
@@ -122,7 +125,7 @@ final class PolyglotDecoder {
 
     private void printArray(int depth) {
         int count = reader.beginArray();
-        if (count < PolyglotEncoder.MIN_PACKED_LENGTH || !hasOnlyNumbers(count)) {
+        if (count < MIN_PACKED_LENGTH || !hasOnlyNumbers(count)) {
             printElements(count, depth, () -> printValue(depth + 1));
             return;
         }

@@ -1,71 +1,75 @@
 package io.postrider.cli.value;
 
-import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.ObjectShape;
 import io.postrider.protocol.value.ValueTag;
+import io.postrider.protocol.value.ValueType;
 import io.postrider.protocol.value.ValueWriter;
 import io.postrider.protocol.value.Values;
-import io.postrider.script.worker.RecentCache;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.Value;
-import org.graalvm.polyglot.proxy.ProxyExecutable;
 
 /** Encodes the common types in Java. The console interprets JavaScript, so the handlers' encoder is slow there. */
 final class PolyglotEncoder {
-    /** From this length, an array of numbers crosses the polyglot boundary faster as one buffer. */
-    static final int MIN_PACKED_LENGTH = 64;
-
-    private static final int MAX_CACHED_KEYS_LENGTH = 1024;
-
     private final ValueWriter writer = new ValueWriter();
-    private final RecentCache<String, ObjectShape> shapesByKeys = new RecentCache<>(256);
+    private final Context context;
     private final Value conversion;
-    private final Value visitObject;
-    private final Value writeProperties;
+    private final Value getPrototype;
+    private final Map<Value, ValueType> typesByPrototype;
     private final Value undefined;
     private final Limits limits;
     private final Function<Value, byte[]> encodeRareValue;
-    private int depth;
 
-    PolyglotEncoder(Value conversion, Limits limits, Function<Value, byte[]> encodeRareValue) {
+    PolyglotEncoder(Context context, Value conversion, Limits limits, Function<Value, byte[]> encodeRareValue) {
+        this.context = context;
         this.conversion = conversion;
         this.limits = limits;
         this.encodeRareValue = encodeRareValue;
-        visitObject = conversion.getMember("visitObject");
-        writeProperties = conversion.getContext().asValue((ProxyExecutable) this::writeProperties);
-        undefined = conversion.getContext().eval("js", "undefined");
+        getPrototype = context.eval("js", "Object.getPrototypeOf");
+        undefined = context.eval("js", "undefined");
+        typesByPrototype = Map.of(
+                context.eval("js", "Object.prototype"), ValueType.OBJECT,
+                context.eval("js", "Array.prototype"), ValueType.ARRAY,
+                context.eval("js", "Uint8Array.prototype"), ValueType.BYTES,
+                context.eval("js", "Set.prototype"), ValueType.SET,
+                context.eval("js", "Map.prototype"), ValueType.MAP);
     }
 
     /** Throws a {@link RuntimeException} without details for a value that is invalid, cyclic or above a limit. */
     byte[] encode(Value value) {
-        writer.reset();
-        depth = 0;
-        writeValue(value);
-        checkLimits(0);
-        return writer.toByteArray();
+        // A getter may encode another value meanwhile.
+        ByteWriter output = writer.getOutput();
+        int start = output.getSize();
+        context.enter();
+        try {
+            writeValue(value, 0);
+            checkLimits(0, 0);
+            return Arrays.copyOfRange(output.getArray(), start, output.getSize());
+        } finally {
+            context.leave();
+            output.truncate(start);
+        }
     }
 
-    private void writeValue(Value value) {
-        if (value.isString()) {
-            String text = value.asString();
-            checkLimits(text.length());
-            writer.writeString(text);
-        } else if (value.isNumber() && !isBigInt(value)) {
+    private void writeValue(Value value, int depth) {
+        if (value.isNumber() && !isBigInt(value)) {
             writer.writeDouble(value.asDouble());
+        } else if (value.isString()) {
+            String text = value.asString();
+            checkLimits(depth, text.length());
+            writer.writeString(text);
         } else if (value.isBoolean()) {
             writer.writeBoolean(value.asBoolean());
         } else if (value.isNull()) {
             writer.getOutput().writeByte(value.equals(undefined) ? ValueTag.UNDEFINED : ValueTag.NULL);
         } else {
-            depth++;
-            writeObject(value);
-            depth--;
+            writeObject(value, depth + 1);
         }
     }
 
@@ -74,69 +78,56 @@ final class PolyglotEncoder {
                 && number.getMetaObject().getMetaSimpleName().equals("bigint");
     }
 
-    private void writeObject(Value object) {
-        switch (visitObject.execute(object, writeProperties).asInt()) {
-            case 0 -> {}
-            case 1 -> writeArray(object);
-            case 2 -> {
-                checkLimits(object.getArraySize());
+    private void writeObject(Value object, int depth) {
+        switch (typesByPrototype.get(getPrototype.execute(object))) {
+            case OBJECT -> {
+                String[] keys = object.getMemberKeys().toArray(new String[0]);
+                checkLimits(depth, keys.length);
+                writer.beginObject(ObjectShape.of(keys));
+                for (String key : keys) {
+                    writeValue(Objects.requireNonNullElse(object.getMember(key), undefined), depth);
+                }
+            }
+            case ARRAY -> {
+                writer.beginArray((int) object.getArraySize());
+                writeElements(object, depth);
+            }
+            case BYTES -> {
+                checkLimits(depth - 1, object.getArraySize());
                 writer.writeBytes(ScriptCodec.copyBytes(object));
             }
-            case 3 -> {
+            case SET -> {
                 writer.beginSet(object.getMember("size").asInt());
-                writeElements(conversion.invokeMember("listElements", object));
+                writeElements(conversion.invokeMember("listElements", object), depth);
             }
-            case 4 -> {
+            case MAP -> {
                 writer.beginMap(object.getMember("size").asInt());
-                writeElements(conversion.invokeMember("listElements", object));
+                writeElements(conversion.invokeMember("listElements", object), depth);
             }
-            default -> {
+            case null, default -> {
                 byte[] encoded = encodeRareValue.apply(object);
                 Values.validate(Slice.of(encoded), limits.maxNestingDepth() - depth + 1);
-                checkLimits(encoded.length);
+                checkLimits(depth - 1, encoded.length);
                 writer.getOutput().writeRaw(encoded, 0, encoded.length);
             }
         }
     }
 
-    private Object writeProperties(Value... arguments) {
-        if (arguments[0].asInt() != arguments[2].getArraySize()) {
-            throw new IllegalStateException("a getter has changed the keys of its object");
-        }
-        String keys = arguments[1].asString();
-        Supplier<ObjectShape> parseKeys = () -> ObjectShape.of(
-                ((List<?>) Objects.requireNonNull(Values.decode(JsonValues.parseJson(keys)))).toArray(String[]::new));
-        writer.beginObject(
-                keys.length() > MAX_CACHED_KEYS_LENGTH ? parseKeys.get() : shapesByKeys.get(keys, parseKeys));
-        writeElements(arguments[2]);
-        return true;
-    }
-
-    private void writeArray(Value array) {
+    private void writeElements(Value array, int depth) {
         long length = array.getArraySize();
-        checkLimits(length);
-        writer.beginArray((int) length);
-        Value buffer = length < MIN_PACKED_LENGTH ? undefined : conversion.invokeMember("packNumbers", array);
-        if (buffer.isNull()) {
-            writeElements(array);
-            return;
-        }
-        byte[] numbers = new byte[(int) buffer.getBufferSize()];
-        buffer.readBuffer(0, numbers, 0, numbers.length);
-        for (int offset = 0; offset < numbers.length; offset += Double.BYTES) {
-            writer.writeDouble(Double.longBitsToDouble(LittleEndian.getLong(numbers, offset)));
-        }
-    }
-
-    private void writeElements(Value array) {
-        long length = array.getArraySize();
-        checkLimits(length);
+        checkLimits(depth, length);
         for (long index = 0; index < length; index++) {
-            writeValue(array.getArrayElement(index));
+            Value element = array.getArrayElement(index);
+            if (element.equals(undefined)
+                    && !conversion.invokeMember("hasElement", array, index).asBoolean()) {
+                writer.getOutput().writeByte(ValueTag.HOLE);
+            } else {
+                writeValue(element, depth);
+            }
         }
     }
 
-    private void checkLimits(long additionalBytes) {
+    private void checkLimits(int depth, long additionalBytes) {
         if (depth > Math.min(limits.maxNestingDepth(), Values.MAX_DEPTH)
                 || writer.getOutput().getSize() + additionalBytes > limits.maxMessageBytes()) {
             throw new IllegalStateException("value exceeds maxNestingDepth or maxMessageBytes as a tree");

@@ -32,7 +32,7 @@ public final class ScriptCodec {
         this.limits = limits;
         conversion = context.eval(Source.newBuilder("js", TextFiles.readResource("value/conversion.js"), "<postrider>")
                 .buildLiteral());
-        encoder = new PolyglotEncoder(conversion, limits, value -> encodeInJavaScript("value", value));
+        encoder = new PolyglotEncoder(context, conversion, limits, value -> encodeInJavaScript("value", value));
     }
 
     /** Throws an {@link IllegalArgumentException} about {@code subject}, which may be a {@link LimitExceededException}. */
@@ -42,6 +42,7 @@ public final class ScriptCodec {
         } catch (PolyglotException
                 | IllegalArgumentException
                 | IllegalStateException
+                | UnsupportedOperationException
                 | MalformedDataException exception) {
             if (exception instanceof PolyglotException failure && failure.isInterrupted()) {
                 throw failure;

@@ -3,7 +3,7 @@
 /** @param {(...globals: object[]) => [string, string, boolean, Function][]} createFactories */
 (createFactories) => {
   const bundle = { scopes: [], context: null, failure: null };
-  const log = (...values) => bundle.context?.log?.(...values);
+  const log = (...values) => (typeof bundle.context?.log === 'function' ? bundle.context.log(...values) : undefined);
   const console = Object.freeze({ log, info: log, debug: log, warn: log, error: log });
   const defineGetters = (object, getters) => {
     for (const name of Object.keys(getters).sort()) Object.defineProperty(object, name, { get: getters[name], enumerable: true });

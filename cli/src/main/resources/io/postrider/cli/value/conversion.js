@@ -1,28 +1,12 @@
 // The JavaScript side of PolyglotEncoder.java and PolyglotDecoder.java.
 ({
-  /** Passes the keys and values of a plain object to `write`, or returns the kind of another object. @param {any} object */
-  visitObject(object, write) {
-    const prototype = Object.getPrototypeOf(object);
-    if (prototype === Object.prototype) {
-      const keys = Object.keys(object);
-      write(keys.length, JSON.stringify(keys), Object.values(object));
-      return 0;
-    }
-    if (prototype === Array.prototype) return Array.isArray(object) && !object.includes(undefined) ? 1 : 5;
-    return [Uint8Array.prototype, Set.prototype, Map.prototype, prototype].indexOf(prototype) + 2;
-  },
-
-  /** @param {unknown[]} array */
-  packNumbers: (array) => (array.every(Number.isFinite) ? new Float64Array(array).buffer : null),
+  hasElement: Object.hasOwn,
 
   /** @param {Map<unknown, unknown> | Set<unknown>} collection */
   listElements: (collection) => (collection instanceof Map ? [...collection].flat() : [...collection]),
 
   /** @param {number} byteCount */
   createBuffer: (byteCount) => new ArrayBuffer(byteCount),
-
-  /** @param {ArrayBuffer} buffer */
-  createBytes: (buffer) => new Uint8Array(buffer),
 
   /** @param {string} text A value and the conversions of its parts, innermost first. @param {any[]} attachments */
   parseValue(text, attachments) {

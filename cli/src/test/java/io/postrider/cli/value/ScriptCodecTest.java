@@ -112,6 +112,7 @@ class ScriptCodecTest {
                 "({ a: undefined, ['__proto__']: new Set([1]), b: { __proto__: null } })",
                 "Array.from({ length: 100 }, (_, index) => (index - 50) / -2)",
                 "[...Array(100).keys(), '1']",
+                "Object.defineProperty({ b: 1, 2: 0, [Symbol()]: 3 }, 'hidden', { value: 4 })",
                 "[Uint8Array.of(1, 2, 3).subarray(1), Float64Array.of(0.5), new RangeError('text'), new Date(NaN)]",
                 "new Map([[[1], [new Map([[new Set(), new Date(1)]])]]])",
                 "((list) => (list.push({ list }), list))([])",

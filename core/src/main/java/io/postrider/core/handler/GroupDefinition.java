@@ -26,6 +26,11 @@ public record GroupDefinition(
                 && timeoutMs == other.timeoutMs;
     }
 
+    /** Keeps {@link #codeHash}. */
+    public GroupDefinition withCode(GroupCode newCode) {
+        return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs);
+    }
+
     public GroupSpec toSpec() {
         return new GroupSpec(name, code, params, onError, timeoutMs);
     }

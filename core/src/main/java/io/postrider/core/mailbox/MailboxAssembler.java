@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Objects;
 public final class MailboxAssembler {
     private final Interner interner;
     private final Map<Integer, GroupDefinition> definitions = new HashMap<>();
+    /** The writer sends code only with the first definition that has it. */
+    private final Map<String, GroupCode> codesByHash = new HashMap<>();
 
     public MailboxAssembler(Interner interner) {
         this.interner = interner;
@@ -93,7 +96,8 @@ public final class MailboxAssembler {
     private GroupDefinition resolveDefinition(MailboxPart.DefinitionReference reference) {
         GroupDefinition definition = reference.definition();
         if (definition != null) {
-            definitions.put(reference.index(), interner.internDefinition(definition));
+            GroupCode code = codesByHash.computeIfAbsent(definition.codeHash(), _ -> definition.code());
+            definitions.put(reference.index(), interner.internDefinition(definition.withCode(code)));
         }
         return Objects.requireNonNull(definitions.get(reference.index()));
     }

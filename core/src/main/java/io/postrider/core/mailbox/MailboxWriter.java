@@ -3,19 +3,25 @@ package io.postrider.core.mailbox;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.MailboxPart.DefinitionReference;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupCode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Captures everything but the events of mailboxes as parts, which later changes do not affect. */
 public final class MailboxWriter {
+    private static final GroupCode OMITTED_CODE = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[0], "", 0);
+
     static final int CHANNEL_BYTES = 48;
 
     private final IdentityHashMap<GroupDefinition, Integer> definitionIndexes = new IdentityHashMap<>();
+    private final Set<String> writtenCodeHashes = new HashSet<>();
     private final int partBytes;
     private final Consumer<MailboxPart> output;
 
@@ -144,9 +150,13 @@ public final class MailboxWriter {
 
     private DefinitionReference createReference(GroupDefinition definition) {
         Integer index = definitionIndexes.putIfAbsent(definition, definitionIndexes.size());
-        return index == null
-                ? new DefinitionReference(definitionIndexes.size() - 1, definition)
-                : new DefinitionReference(index, null);
+        if (index != null) {
+            return new DefinitionReference(index, null);
+        }
+        // Definitions that differ only in their params share code, which may include large libraries.
+        return new DefinitionReference(
+                definitionIndexes.size() - 1,
+                writtenCodeHashes.add(definition.codeHash()) ? definition : definition.withCode(OMITTED_CODE));
     }
 
     private <T> void writeList(
