@@ -120,7 +120,7 @@ export class PageStore {
     return new (tag === Tag.ARRAY ? PagedArray : PagedTable)(this, first, tag, depth);
   }
 
-  /** @param {Chain} chain @param {object} object */
+  /** @template {object} T @param {Chain} chain @param {T} object */
   restoreAttributes(chain, object) {
     if (Object.getPrototypeOf(object) !== chain.prototype) Object.setPrototypeOf(object, chain.prototype);
     return chain.integrity === Integrity.EXTENSIBLE ? object : applyIntegrity(object, chain.integrity);

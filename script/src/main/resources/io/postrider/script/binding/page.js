@@ -3,7 +3,7 @@ import { BriefcaseDecoder } from './briefcase-decoder.js';
 import { getIntegrity } from './briefcase-encoder.js';
 import { Integrity, Tag } from './format.js';
 
-/** @import { PageEncoder } from './page-encoder.js' */
+/** @import { Draft, PageEncoder } from './page-encoder.js' */
 /** @import { PageStore } from './page-store.js' */
 
 const NO_BYTES = new Uint8Array(0);
@@ -110,6 +110,12 @@ export class Chain {
     draft.endEntry();
   }
 
+  /** Checks `value`, and returns whether its integrity level or prototype has changed. @param {PageEncoder} encoder */
+  hasNewAttributes(encoder) {
+    encoder.inspectObject(this.value);
+    return getIntegrity(this.value) !== this.integrity || Object.getPrototypeOf(this.value) !== this.prototype;
+  }
+
   /** Starts a draft that replaces all pages by the materialized object. @param {PageEncoder} encoder */
   beginCompleteDraft(encoder) {
     if (encoder.inspectObject(this.materialized) !== PROTOTYPES_BY_TAG.get(this.tag))
@@ -159,11 +165,30 @@ export class RootChain extends Chain {
   }
 }
 
+/** @type {(view: DataView, position: number, page: Page) => boolean} */
+function hasBlockAt(view, position, page) {
+  const block = new DataView(page.bytes.buffer, page.entriesPosition);
+  const { byteLength } = block;
+  let difference = 0;
+  let offset = 0;
+  for (; offset + 4 <= byteLength; offset += 4)
+    difference |= view.getInt32(position + offset, true) ^ block.getInt32(offset, true);
+  for (; offset < byteLength; offset++) difference |= view.getUint8(position + offset) ^ block.getUint8(offset);
+  return difference === 0;
+}
+
 /** An ArrayBuffer. Writes to it cannot be observed, so a commit compares all of its pages. */
 export class BufferChain extends Chain {
   static BLOCK_BYTES = 4096;
+  /** @type {ArrayBuffer | null} Once decoded, the buffer outlasts commits: it refers to no other object. */
+  buffer = null;
 
   createValue() {
+    this.buffer ??= this.store.restoreAttributes(this, this.joinBlocks());
+    return this.buffer;
+  }
+
+  joinBlocks() {
     const blocks = this.listPages().map((page) => page.bytes.subarray(page.entriesPosition));
     const bytes = new Uint8Array(blocks.reduce((sum, block) => sum + block.length, 0));
     let position = 0;
@@ -171,20 +196,31 @@ export class BufferChain extends Chain {
       bytes.set(block, position);
       position += block.length;
     }
-    this.materialized = this.store.restoreAttributes(this, bytes.buffer);
-    return this.materialized;
+    return bytes.buffer;
   }
 
   /** @param {PageEncoder} encoder */
   draftPages(encoder) {
-    const draft = this.beginCompleteDraft(encoder);
-    encoder.checkBuffer(this.materialized);
-    const bytes = new Uint8Array(this.materialized);
-    encoder.checkSize(bytes.length);
-    for (let position = 0; position < bytes.length; position += BufferChain.BLOCK_BYTES) {
-      encoder.output.writeRaw(bytes.subarray(position, position + BufferChain.BLOCK_BYTES));
+    const { value: buffer } = this;
+    encoder.checkBuffer(buffer);
+    this.materialized = buffer;
+    /** @type {(draft: Draft, position: number) => void} */
+    const writeBlock = (draft, position) => {
+      encoder.output.writeRaw(new Uint8Array(buffer).subarray(position, position + BufferChain.BLOCK_BYTES));
       draft.endEntry();
+    };
+    if (this.buffer === null || this.hasNewAttributes(encoder)) {
+      const draft = this.beginCompleteDraft(encoder);
+      encoder.checkSize(buffer.byteLength);
+      for (let position = 0; position < buffer.byteLength; position += BufferChain.BLOCK_BYTES)
+        writeBlock(draft, position);
+      return;
     }
+    const view = new DataView(buffer);
+    this.listPages().forEach((page, index) => {
+      const position = index * BufferChain.BLOCK_BYTES;
+      if (!hasBlockAt(view, position, page)) writeBlock(encoder.beginDraft(this, [page]), position);
+    });
   }
 }
 

@@ -7,9 +7,9 @@ import { LazyTraps, NativeProxy, parseIndex } from './traps.js';
 /** @import { Draft, PageEncoder } from './page-encoder.js' */
 
 /** With more reads per element between two commits, the proxy costs more than decoding and encoding every element. */
-const MAX_READS_PER_ELEMENT = 4;
-/** The number of commits for which such an array is an ordinary one, before the reads are counted again. */
-const ORDINARY_COMMIT_COUNT = 32;
+const MAX_READS_PER_ELEMENT = 0.5;
+/** Such an array is an ordinary one for some commits, whose number doubles up to this while it is still read as much. */
+const MAX_ORDINARY_COUNT = 64;
 
 /** @type {WeakMap<object, PagedArray>} */
 const chainsByProxy = new WeakMap();
@@ -32,6 +32,7 @@ export class PagedArray extends LazyChain {
   cachedPageIndex = 0;
   readCount = 0;
   remainingOrdinaryCount = 0;
+  nextOrdinaryCount = 1;
 
   createValue() {
     if (this.pages.length === 0) this.indexPages();
@@ -184,7 +185,10 @@ export class PagedArray extends LazyChain {
 
   close() {
     if (this.materialized !== null) this.pages = [];
-    if (this.readCount > MAX_READS_PER_ELEMENT * this.length) this.remainingOrdinaryCount = ORDINARY_COMMIT_COUNT;
+    else if (this.readCount > MAX_READS_PER_ELEMENT * this.length) {
+      this.remainingOrdinaryCount = this.nextOrdinaryCount;
+      this.nextOrdinaryCount = Math.min(2 * this.nextOrdinaryCount, MAX_ORDINARY_COUNT);
+    } else this.nextOrdinaryCount = 1;
     super.close();
   }
 }

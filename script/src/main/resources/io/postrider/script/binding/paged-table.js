@@ -1,4 +1,3 @@
-import { getIntegrity } from './briefcase-encoder.js';
 import { attachTable, NativeMap } from './collections.js';
 import { callUntimed } from './control.js';
 import { Attribute, defineValue, isObject, Tag } from './format.js';
@@ -134,11 +133,7 @@ export class PagedTable extends LazyChain {
   /** @param {PageEncoder} encoder */
   draftPages(encoder) {
     const { value } = this;
-    if (this.isCollection() && this.materialized === null) {
-      encoder.inspectObject(value);
-      if (getIntegrity(value) !== this.integrity || Object.getPrototypeOf(value) !== this.prototype)
-        this.materialized = value;
-    }
+    if (this.isCollection() && this.hasNewAttributes(encoder)) this.materialized = value;
     if (this.materialized === null) {
       for (const page of this.loadedPages) this.draftEntries(encoder, encoder.beginDraft(this, [page]), page.content);
     } else {
