@@ -38,6 +38,10 @@ class Channel:
         if isinstance(result, PostriderError):
             self._apply_error(len(sent_bodies), result)
             return
+        if self.last_sequence + result.get("ignoredCount", 0) > max(self.last_sequence, self._in_doubt_sequence):
+            message = "another client has used this sender's sequence numbers"
+            self._apply_error(len(sent_bodies), PostriderError("SENDER_FENCED", message, outcome="unknown"))
+            return
         self.handle = self.handle or result["channel"]
         self.last_sequence = self.last_sequence + len(sent_bodies) if sent_bodies else result["lastSequence"]
         del self.bodies[: len(sent_bodies)]

@@ -243,8 +243,8 @@ components:
   schemas:
     Value:
       description: >-
-        Any JSON value. An object whose only key is $number, $bigint, $bytes, $date, $set, $map or $object stands for a
-        type that JSON lacks.
+        Any JSON value. An object whose only key is $number, $bigint, $bytes, $date, $set, $map, $error, $ref, $object or
+        the name of a typed array stands for a type that JSON lacks.
     OpenChannel:
       type: object
       required: [sender, mailbox]
@@ -252,7 +252,7 @@ components:
         sender: { type: string }
         mailbox: { type: string }
         site: { type: string, description: The sender's site in traffic statistics. }
-        generation: { type: integer, description: Without it a new generation is allocated. }
+        generation: { type: integer, description: A result of /v1/senders. Without it a new generation is allocated. }
     Channel:
       type: object
       required: [channel, lastSequence, generation]
@@ -271,7 +271,10 @@ components:
       type: object
       required: [lastSequence]
       properties:
-        lastSequence: { type: integer, description: The sequence of the last body of this request. }
+        lastSequence: { type: integer, description: The last sequence that the mailbox has saved. }
+        ignoredCount:
+          type: integer
+          description: The number of leading bodies whose sequences an earlier request had used. Absent if it is 0.
     Error:
       type: object
       required: [error]

@@ -1,9 +1,17 @@
 package io.postrider.server.http;
 
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.Principal;
+import org.jspecify.annotations.Nullable;
+
 /** What {@code /healthz} and {@code /metrics} read from the node that serves them. Any thread may call it. */
 public interface NodeMonitor {
     boolean isServing();
 
     /** Returns the Prometheus text format, and may block. */
     byte[] formatMetrics();
+
+    /** Returns null if this node may serve the device {@code principal}. */
+    @Nullable
+    Failure checkRevocation(Principal principal);
 }

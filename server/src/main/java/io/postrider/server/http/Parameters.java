@@ -4,11 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.runtime.Principal;
 import java.util.List;
 import java.util.Map;
 
 /** The arguments of a request or of one item of a bulk request. Each is a member of the body or a query parameter. */
-record Parameters(Map<String, List<String>> query, JsonNode body) {
+record Parameters(Map<String, List<String>> query, JsonNode body, Principal principal) {
     /** The largest integer that every JSON parser reads exactly. */
     static final long MAX_INTEGER = (1L << 53) - 1;
 

@@ -7,9 +7,11 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.script.resource.TextResources;
 import io.postrider.server.http.Authenticator.Access;
 import io.postrider.transport.ClusterFile;
+import io.postrider.transport.TokenSigner;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,10 +43,10 @@ final class Routes {
     private record Route(Access access, Endpoint endpoint) {}
 
     Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, int maxRequestBytes) {
-        authenticator = new Authenticator(cluster);
+        authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
         addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> () -> Map.of("addresses", nodes.awaitAddresses()));
-        SendingEndpoints sending = new SendingEndpoints(gateway, maxRequestBytes);
+        SendingEndpoints sending = new SendingEndpoints(gateway, new TokenSigner(cluster), maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
         addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
         addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
@@ -98,10 +100,11 @@ final class Routes {
             throw new HttpError(
                     405, ErrorCode.INVALID_ARGUMENT.name(), uri.rawPath() + " takes " + routesByMethod.keySet());
         }
-        authenticator.requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        Principal principal =
+                authenticator.requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
         try {
             Map<String, List<String>> query = uri.parameters();
-            return body -> route.endpoint().start(new Parameters(query, body));
+            return body -> route.endpoint().start(new Parameters(query, body, principal));
         } catch (IllegalArgumentException exception) {
             throw Parameters.createInvalidArgument("invalid query: " + exception.getMessage());
         }
@@ -145,7 +148,7 @@ final class Routes {
             List<CompletableFuture<?>> results = new ArrayList<>();
             for (JsonNode item : parameters.body()) {
                 try {
-                    results.add(single.apply(new Parameters(parameters.query(), item)));
+                    results.add(single.apply(new Parameters(parameters.query(), item, parameters.principal())));
                 } catch (PostriderException exception) {
                     results.add(CompletableFuture.failedFuture(exception));
                 }

@@ -1,6 +1,8 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.postrider.core.policy.DeviceAccess;
+import io.postrider.protocol.client.Arguments;
 import io.postrider.protocol.client.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Message;
@@ -87,7 +89,7 @@ final class SubscriptionEndpoints {
 
     private CompletableFuture<Object> runOperation(Parameters parameters, Function<String, Operation> factory) {
         Key key = readKey(parameters);
-        Operation operation = factory.apply(key.name());
+        Operation operation = DeviceAccess.bindOwner(factory.apply(key.name()), parameters.principal());
         return gateway.runCall(
                 operation.getClass().getSimpleName(),
                 parameters.getCallOptions(),
@@ -103,10 +105,10 @@ final class SubscriptionEndpoints {
     }
 
     private Key readKey(Parameters parameters) {
+        String mailbox = gateway.getName(parameters, "mailbox");
+        Arguments.throwIfFailed(DeviceAccess.checkSubscribe(parameters.principal(), mailbox));
         return new Key(
-                gateway.getName(parameters, "mailbox"),
-                parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0),
-                gateway.getName(parameters, "name"));
+                mailbox, parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0), gateway.getName(parameters, "name"));
     }
 
     private static Page convertPage(OperationResult.Messages page) {

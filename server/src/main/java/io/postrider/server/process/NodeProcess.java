@@ -6,6 +6,7 @@ import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
 import io.postrider.server.http.HttpServer;
@@ -113,6 +114,11 @@ final class NodeProcess implements NodeMonitor {
     @Override
     public boolean isServing() {
         return runtime.isServing();
+    }
+
+    @Override
+    public @Nullable Failure checkRevocation(Principal principal) {
+        return runtime.checkRevocation(principal);
     }
 
     @Override

@@ -1,8 +1,11 @@
 package io.postrider.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.server.http.TestCluster.Result;
@@ -12,6 +15,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,8 +37,9 @@ class HttpApiTest {
         cluster.client
                 .moveMailbox(Selector.of("http/é"), Target.ofSite("site-1"))
                 .join();
-        assertThat(sendBodies(1, channel, 1, "1, 2").text()).isEqualTo("{\"lastSequence\":2}");
-        assertThat(sendBodies(2, channel, 2, "2, 3").text()).isEqualTo("{\"lastSequence\":3}");
+        assertThat(sendBodies(1, channel, 1, "1, 2").text()).isEqualTo("{\"lastSequence\":2,\"ignoredCount\":2}");
+        assertThat(sendBodies(2, channel, 2, "2, 3").text()).isEqualTo("{\"lastSequence\":3,\"ignoredCount\":1}");
+        assertThat(sendBodies(2, channel, 1, "NaN").text()).isEqualTo("{\"lastSequence\":3,\"ignoredCount\":1}");
         assertError(sendBodies(0, channel, 5, "5"), 409, "SEQUENCE_GAP", "\"lastSequence\":3");
 
         String key = "?mailbox=http/%C3%A9&name=reader";
@@ -62,6 +67,51 @@ class HttpApiTest {
         cluster.client.deleteMailbox(Selector.of("http/fence"), true).join();
         cluster.client.createMailbox("http/fence").join();
         assertError(sendBodies(1, second.readField("/channel").asText(), 2, "2"), 410, "SENDER_EXPIRED");
+    }
+
+    @Test
+    void alteredHandleReachesNoOtherChannel() throws Exception {
+        cluster.client.createMailbox("http/owner").join();
+        cluster.client.sendMessage("http/owner", 1).join();
+        ChannelHandle handle = ChannelHandle.parseText(
+                openChannel("http/owner").readField("/channel").asText());
+        ChannelHandle altered = new ChannelHandle(
+                handle.mailbox(), handle.mailboxId(), 1, handle.sender(), handle.generation(), handle.signature());
+        assertError(sendBodies(0, altered.formatText(), 2, "2"), 410, "does not have this channel");
+        ChannelHandle unsigned = new ChannelHandle(
+                handle.mailbox(), handle.mailboxId(), handle.channelId(), handle.sender(), handle.generation(), "");
+        assertThat(sendBodies(0, unsigned.formatText(), 1, "1").text()).isEqualTo("{\"lastSequence\":1}");
+    }
+
+    @Test
+    void unallocatedGenerationFencesNothing() throws Exception {
+        cluster.client.createMailbox("http/generation").join();
+        assertError(
+                callAsDevice("POST /v1/channels?sender=rig&mailbox=http/generation&generation=1799429000000", ""),
+                400,
+                "was not allocated");
+        assertThat(openChannel("http/generation").status()).isEqualTo(200);
+    }
+
+    @Test
+    void deviceCannotChangeAnOperatorsSubscription() throws Exception {
+        cluster.client.createMailbox("http/alerts").join();
+        cluster.client.sendMessage("http/alerts", 1).join();
+        Subscription pager =
+                cluster.client.openSubscription("http/alerts", "pager").join();
+        cluster.client.openSubscription("http/alerts", "display", "device").join();
+        for (String requestLine : List.of(
+                "POST /v1/subscriptions", "POST /v1/subscriptions/acknowledgements", "DELETE /v1/subscriptions")) {
+            String request = requestLine + "?mailbox=http/alerts&offset=0&name=";
+            assertError(callAsDevice(request + "pager", ""), 403, "belongs to 'operator'");
+            assertThat(callAsDevice(request + "display", "").status()).isEqualTo(200);
+        }
+        try (PostriderClient device = PostriderClient.connect(cluster.file.withRole(Role.DEVICE))) {
+            assertThatThrownBy(device.openSubscription("http/alerts", "pager", "operator")::join)
+                    .hasMessageContaining("belongs to 'operator'");
+        }
+        assertThat(pager.poll(60_000).join()).hasSize(1);
+        pager.close().join();
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.Replica;
-import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.simulator.environment.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,10 +47,6 @@ public final class ObservedReplica implements ShardService {
 
     public Replica getReplica() {
         return Objects.requireNonNull(replica);
-    }
-
-    boolean isParticipating() {
-        return replica != null && replica.getStatus().role() != ReplicaStatus.ReplicaRole.RECOVERING;
     }
 
     public long getAppliedIndex() {

@@ -1,0 +1,108 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.client.DeviceTokens;
+import io.postrider.client.PostriderClient;
+import io.postrider.client.TokenSpec;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.runtime.DeviceToken;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Checks issued tokens on both the wire format and HTTP. */
+@ExtendWith(TestCluster.Resolver.class)
+class DeviceTokenTest {
+    private final TestCluster cluster;
+    private final DeviceTokens tokens;
+
+    DeviceTokenTest(TestCluster cluster) {
+        this.cluster = cluster;
+        tokens = cluster.client.getTokens();
+        for (String name : List.of("token/rig/1", "token/commands")) {
+            cluster.client.createMailbox(name).join();
+        }
+    }
+
+    @Test
+    void patternsLimitSendsAndSubscriptions() throws Exception {
+        DeviceTokens.Issued issued = issueToken("limited");
+        try (PostriderClient device = PostriderClient.connect(tokens.createClusterFile(issued))) {
+            device.sendMessage("token/rig/1", 1).join();
+            device.openSubscription("token/commands", "reader").join();
+            assertUnauthorized(device.sendMessage("token/commands", 1), "may not send");
+            assertUnauthorized(device.openSubscription("token/rig/1", "reader"), "may not subscribe");
+            assertUnauthorized(device.openTail("token/rig/1"), "may not subscribe");
+            assertUnauthorized(device.getTokens().listTokens(), "operator role");
+            assertUnauthorized(device.getTokens().issueTokens(List.of()), "operator role");
+        }
+        assertThat(getStatus(issued, "POST /v1/channels?sender=a&mailbox=token/rig/1"))
+                .isEqualTo(200);
+        assertThat(getStatus(issued, "POST /v1/channels?sender=a&mailbox=token/commands"))
+                .isEqualTo(403);
+        assertThat(getStatus(issued, "GET /v1/subscriptions/messages?name=reader&mailbox=token/commands"))
+                .isEqualTo(200);
+        assertThat(getStatus(issued, "GET /v1/subscriptions/messages?name=reader&mailbox=token/rig/1"))
+                .isEqualTo(403);
+    }
+
+    @Test
+    void revocationEndsOpenChannelsAndSparesTheReplacement() throws Exception {
+        DeviceTokens.Issued leaked = issueToken("rotated");
+        DeviceTokens.Issued replacement = issueToken("rotated");
+        String body = "{\"firstSequence\": 1, \"bodies\": [1], \"channel\": "
+                + cluster.sendRequest(0, leaked.secret(), "POST /v1/channels?sender=b&mailbox=token/rig/1", "")
+                        .readField("/channel")
+                + "}";
+        try (PostriderClient device = PostriderClient.connect(tokens.createClusterFile(leaked))) {
+            device.sendMessage("token/rig/1", 1).join();
+            assertThat(tokens.revokeTokens(List.of(leaked.token().formatId())).join())
+                    .isEqualTo(new DeviceTokens.Revocation(1, List.of()));
+            assertUnauthorized(device.sendMessage("token/rig/1", 2), "is revoked");
+            assertUnauthorized(device.openSender("rig"), "is revoked");
+            assertUnauthorized(device.openTail("token/commands"), "is revoked");
+        }
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+            assertThat(cluster.sendRequest(nodeIndex, leaked.secret(), "POST /v1/messages", body)
+                            .status())
+                    .isEqualTo(401);
+        }
+        assertThat(cluster.sendRequest(0, issueToken("other").secret(), "POST /v1/messages", body)
+                        .status())
+                .isEqualTo(403);
+        assertThat(cluster.sendRequest(0, replacement.secret(), "POST /v1/messages", body)
+                        .text())
+                .isEqualTo("{\"lastSequence\":1}");
+        assertThat(tokens.listTokens().join())
+                .contains(DeviceToken.SHARED, replacement.token())
+                .doesNotContain(leaked.token());
+    }
+
+    @Test
+    void tokenWithTheSignatureOfAnotherIsRefused() throws Exception {
+        String altered = issueToken("first").secret().split("[.]", 2)[0] + "."
+                + issueToken("second").secret().split("[.]", 2)[1];
+        assertThat(cluster.sendRequest(0, altered, "GET /v1/nodes", "").status())
+                .isEqualTo(401);
+    }
+
+    private DeviceTokens.Issued issueToken(String name) {
+        return tokens.issueTokens(List.of(new TokenSpec(name, List.of("token/rig/*"), List.of("token/commands"))))
+                .join()
+                .getFirst();
+    }
+
+    private int getStatus(DeviceTokens.Issued issued, String requestLine) throws Exception {
+        return cluster.sendRequest(0, issued.secret(), requestLine, "").status();
+    }
+
+    private static void assertUnauthorized(CompletableFuture<?> call, String expectedText) {
+        assertThatThrownBy(call::join)
+                .cause()
+                .hasMessageContaining(expectedText)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+    }
+}

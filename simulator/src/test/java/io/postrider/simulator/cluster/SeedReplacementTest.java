@@ -1,0 +1,30 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.routing.TopologyPoller;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SeedReplacementTest {
+    @Test
+    void idleClientOutlivesAllNodesThatItStartedWith() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        List<SimulatedMachine> seeds = List.copyOf(fixture.cluster.getMachines());
+        fixture.await(fixture.getOperator().createMailbox("rig"));
+        SimulatedClient client = fixture.cluster.addClient(Role.OPERATOR);
+        fixture.await(client.operations().describeMailbox("rig"));
+        client.router().getLoop().execute(() -> TopologyPoller.startPolling(client.router(), () -> {}));
+
+        fixture.addSite("site-0", 3).forEach(SimulatedMachine::start);
+        fixture.waitUntilSettled();
+        fixture.runFor(15_000);
+        seeds.forEach(seed -> fixture.await(fixture.getOperator().drain(Target.ofMachine(seed.getName()))));
+        seeds.forEach(SimulatedMachine::destroy);
+        assertThat(fixture.await(client.operations().describeMailbox("rig"))).isPresent();
+    }
+}
