@@ -62,6 +62,17 @@ declare function attachGroup(selector: Selector, groups: Groups, options?: Attac
 declare function replaceGroup(selector: Selector, group: Group, options?: AttachOptions & { immediate?: boolean }): void;
 
 /**
+ * Replaces a group's params, and keeps its code and briefcase.
+ * The params in `options` are the default of each item. They take over as the code of replaceGroup does.
+ * @example setParams([{ name: 'rig/17', params: { maxCelsius: 60 } }], 'limits')
+ */
+declare function setParams(
+  selector: string | Iterable<string | { name: string; params?: unknown }>,
+  group: string | Group,
+  options?: { params?: unknown; immediate?: boolean } & CallOptions,
+): void;
+
+/**
  * Detaches a group and returns its final briefcases by mailbox name.
  * The group first handles all that was accepted before. With `force` it stops at once, and the non-enumerable
  * `unhandledCount` and `unhandledCounts` (by mailbox name) say how many messages it left.
@@ -183,6 +194,15 @@ declare function getBriefcases(selector: Selector, group: string | Group, option
 
 /** Lists skipped messages and effects that could not be delivered. */
 declare function listDeadLetters(selector: Selector, options?: CallOptions): DeadLetter[];
+
+/** Lists the suspended groups with the message or event at which each has stopped. */
+declare function listSuspendedGroups(selector: Selector, options?: CallOptions): Omit<DeadLetter, 'id' | 'inDoubt'>[];
+
+/**
+ * Hands skipped messages to their own groups again, repeats failed sends, and returns their count.
+ * A send that is in doubt needs `force`.
+ */
+declare function replayDeadLetters(letters: DeadLetter[] | Selector, options?: { force?: boolean } & CallOptions): number;
 
 /**
  * Deletes dead letters and returns their count.

@@ -26,7 +26,7 @@ class ScenarioTest {
                 "timers",
                 "effects",
                 "controllers",
-                "suspension",
+                "suspension", "repair",
                 "runaway-handlers",
                 "looping-groups",
                 "large-briefcases",

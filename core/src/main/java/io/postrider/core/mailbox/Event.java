@@ -10,7 +10,7 @@ public record Event(Handler kind, long acceptedAtMs, long sequence, String name)
     static Event parse(byte[] record) {
         int kindAndNameLength = LittleEndian.getInt(record, EventRecord.KIND);
         return new Event(
-                Handler.values()[kindAndNameLength & 0xffff],
+                Handler.values()[kindAndNameLength & (EventRecord.REPLAY_FLAG - 1)],
                 LittleEndian.getLong(record, EventRecord.ACCEPTED_AT_MS),
                 LittleEndian.getLong(record, EventRecord.SEQUENCE),
                 new String(record, EventRecord.HEADER_BYTES, kindAndNameLength >>> 16, StandardCharsets.UTF_8));

@@ -44,8 +44,8 @@ public final class Group extends GroupExecution {
     private long stopOffset;
     private @Nullable Map<String, Timer> timers;
 
-    /** New code that takes over at {@code offset}. */
-    public record Replacement(long offset, GroupDefinition definition) {}
+    /** New code or params that take over at {@code offset}. With {@code keepsBriefcase}, migrateBriefcase does not run. */
+public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
 
     public Group(Mailbox mailbox, int id, GroupDefinition definition, long cursor) {
         this.mailbox = mailbox;

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.Arrays;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
@@ -70,7 +71,24 @@ public class Inbox {
         addReference(storeEvent(event, Slice.EMPTY.array()));
     }
 
-    /** Returns the record of an event that is not added to the inbox. */
+    /** Adds the message {@code record} as an event that subscriptions and all other groups skip. */
+public void addReplay(long timeMs, int groupId, byte[] record) {
+byte[] envelope = encodeRecord(new Event(Handler.MESSAGE, timeMs, groupId, ""), record);
+envelope[EventRecord.KIND] |= (byte) EventRecord.REPLAY_FLAG;
+addRecords(Slice.of(envelope)); }
+
+/** Returns whether the event at {@code offset} is a message for all groups, or a replay for {@code groupId}. */
+public boolean isMessageFor(long offset, int groupId) {
+if (store.isMessage(getReference(offset))) { return true; }
+Event event = readEvent(offset);
+return event.kind() == Handler.MESSAGE && event.sequence() == groupId; }
+
+/** Returns the record of a message, also if it is a replay. */
+public byte[] readMessage(long offset) {
+byte[] record = readRecord(offset);
+return store.isMessage(getReference(offset)) ? record : Arrays.copyOfRange(record, EventRecord.HEADER_BYTES, record.length); }
+
+/** Returns the record of an event that is not added to the inbox. */
     public byte[] encodeRecord(Event event, byte[] body) {
         long reference = storeEvent(event, body);
         byte[] record = copyRecord(reference);
@@ -96,10 +114,10 @@ public class Inbox {
         return offset;
     }
 
-    public long countMessages(long fromOffset, long endOffset) {
+    public long countMessages(long fromOffset, long endOffset, int groupId) {
         long count = 0;
         for (long offset = fromOffset; offset < endOffset; offset++) {
-            count += store.isMessage(getReference(offset)) ? 1 : 0;
+            count += isMessageFor(offset, groupId) ? 1 : 0;
         }
         return count;
     }

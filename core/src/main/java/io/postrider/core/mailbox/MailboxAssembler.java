@@ -87,7 +87,7 @@ public final class MailboxAssembler {
         group.setDetachOffset(image.detachOffset());
         group.setReplacements(image.replacements().stream()
                 .map(replacement ->
-                        new Group.Replacement(replacement.offset(), resolveDefinition(replacement.definition())))
+                        new Group.Replacement(replacement.offset(), resolveDefinition(replacement.definition()), replacement.keepsBriefcase()))
                 .toList());
         group.setTimers(image.timers());
         return group;

@@ -81,7 +81,7 @@ public sealed interface MailboxPart {
             List<ReplacementImage> replacements,
             List<Timer> timers) {}
 
-    record ReplacementImage(long offset, DefinitionReference definition) {}
+    record ReplacementImage(long offset, DefinitionReference definition, boolean keepsBriefcase) {}
 
     /** The definition is present at the first use of {@code index} by one {@link MailboxWriter}. */
     record DefinitionReference(int index, @Nullable GroupDefinition definition) {}

@@ -88,7 +88,7 @@ public final class MailboxWriter {
             List<MailboxPart.ReplacementImage> replacements = new ArrayList<>();
             for (Group.Replacement replacement : group.getReplacements()) {
                 replacements.add(new MailboxPart.ReplacementImage(
-                        replacement.offset(), createReference(replacement.definition())));
+                        replacement.offset(), createReference(replacement.definition()), replacement.keepsBriefcase()));
             }
             groups.add(new MailboxPart.GroupImage(
                     group.id,

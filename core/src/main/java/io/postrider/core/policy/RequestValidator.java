@@ -1,5 +1,8 @@
 package io.postrider.core.policy;
 
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.value.Values;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -43,7 +46,12 @@ public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
         return null;
     }
 
-    public @Nullable Failure validateMessageSize(String subject, long byteCount) {
+    public @Nullable Failure validateParams(byte[] params) {
+try { Values.validate(Slice.of(params), limits.maxNestingDepth());
+} catch (MalformedDataException exception) { return new Failure(ErrorCode.INVALID_ARGUMENT, "params are invalid: " + exception.getMessage()); }
+return validateMessageSize("params", params.length); }
+
+public @Nullable Failure validateMessageSize(String subject, long byteCount) {
         return Refusals.checkMessageSize(subject, byteCount, limits);
     }
 

@@ -36,7 +36,8 @@ final class OperationValidator {
             case Operation.OpenChannel open -> validateSender(open.sender(), validator);
             case Operation.AttachGroups attach -> validator.validateGroups(attach.groups());
             case Operation.ReplaceGroup replace -> validator.validateGroups(List.of(replace.group()));
-            case Operation.SetController controller -> validator.validateController(controller.source());
+            case Operation.SetParams set -> validator.validateParams(set.params());
+case Operation.SetController controller -> validator.validateController(controller.source());
             case Operation.OpenSubscription open -> validator.validateName("subscription", open.name());
             case Operation.Move move
             when !ShardIds.isDataShard(move.destinationShardId()) ->
@@ -66,7 +67,8 @@ final class OperationValidator {
             case Operation.DetachGroup detach ->
                 createCheck("allowDetach", mailbox, node, Map.of("group", detach.group(), "force", detach.force()));
             case Operation.Delete delete -> createCheck("allowDelete", mailbox, node, Map.of("force", delete.force()));
-            default ->
+            case Operation.SetParams set -> List.of(PolicyService.Check.createForAttach(mailbox.name, mailbox.controller, node, set.group()));
+default ->
                 getGroups(operation).stream()
                         .map(group -> PolicyService.Check.createForAttach(
                                 mailbox.name, mailbox.controller, node, group.name()))

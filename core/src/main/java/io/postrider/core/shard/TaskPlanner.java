@@ -73,7 +73,9 @@ final class TaskPlanner {
                 if (task != null) {
                     return task;
                 }
-            } else if (group.definition.code().hasHandler(event.kind())) {
+            } else if (event.kind() == Handler.MESSAGE) {
+if (event.sequence() == group.id) { return addReplayTask(group); }
+} else if (group.definition.code().hasHandler(event.kind())) {
                 return addEventTask(group, event);
             }
         }
@@ -145,7 +147,14 @@ final class TaskPlanner {
         return task;
     }
 
-    /** Estimates the size of the range from the mean size of the retained events. */
+    private WorkBatch.Task addReplayTask(Group group) {
+byte[] record = group.mailbox.inbox.readMessage(group.executedOffset);
+WorkBatch.Task task = addTask(group, Handler.MESSAGE, 1, isCommitDue(group, group.executedOffset + 1));
+task.recordPosition = lane.batch.records.getSize();
+lane.batch.records.writeRaw(record, 0, record.length);
+return task; }
+
+/** Estimates the size of the range from the mean size of the retained events. */
     private boolean hasLargeUncommittedRange(Group group, long endOffset) {
         Inbox inbox = group.mailbox.inbox;
         return inbox.getByteCount() >= commitBytes
@@ -174,7 +183,9 @@ final class TaskPlanner {
         if (handler == Handler.REPLACE) {
             lane.load(group, group.getReplacements().getFirst().definition());
         }
-        return addEventTask(group, new Event(handler, loop.getWallClockMs(), 0, ""));
+        WorkBatch.Task task = addEventTask(group, new Event(handler, loop.getWallClockMs(), 0, ""));
+if (handler == Handler.REPLACE && group.getReplacements().getFirst().keepsBriefcase()) { task.runCount = 0; }
+return task;
     }
 
     private WorkBatch.Task addEventTask(Group group, Event event) {

@@ -59,14 +59,16 @@ final class GroupLifecycle {
         return OperationResult.COMPLETED;
     }
 
-    OperationResult replace(Group group, GroupSpec spec, boolean immediate) {
+    OperationResult replace(Group group, GroupSpec spec, boolean immediate) { return replace(group, spec, immediate, false); }
+
+private OperationResult replace(Group group, GroupSpec spec, boolean immediate, boolean keepsBriefcase) {
         GroupDefinition latest = group.getLatestDefinition();
         GroupDefinition definition = state.interner.define(spec, latest, state.limits);
         // Replacing with the same definition must not migrate again, so that a script can be run twice.
         if (!latest.hasSameContent(definition)) {
             long offset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
             group.setReplacements(
-                    ImmutableLists.append(group.getReplacements(), new Group.Replacement(offset, definition)));
+                    ImmutableLists.append(group.getReplacements(), new Group.Replacement(offset, definition, keepsBriefcase)));
         }
         if (immediate && group.error == null && !group.getReplacements().isEmpty()) {
             makeReplacementsDue(group);
@@ -76,7 +78,11 @@ final class GroupLifecycle {
         return OperationResult.COMPLETED;
     }
 
-    /** Makes the pending replacements due. Completed runs of the old code still commit, so the cursor may pass their offset. */
+    OperationResult setParams(Group group, Operation.SetParams operation) {
+GroupSpec spec = new GroupSpec(group.getName(), group.getLatestDefinition().code(), operation.params(), null, 0);
+return replace(group, spec, operation.immediate(), true); }
+
+/** Makes the pending replacements due. Completed runs of the old code still commit, so the cursor may pass their offset. */
     private void makeReplacementsDue(Group group) {
         if (group.briefcase == null) {
             advanceReplacements(group);
@@ -89,7 +95,7 @@ final class GroupLifecycle {
 
     private static void moveReplacementsToCursor(Group group, List<Group.Replacement> pending) {
         group.setReplacements(pending.stream()
-                .map(replacement -> new Group.Replacement(group.cursor, replacement.definition()))
+                .map(replacement -> new Group.Replacement(group.cursor, replacement.definition(), replacement.keepsBriefcase()))
                 .toList());
     }
 
@@ -98,7 +104,10 @@ final class GroupLifecycle {
         List<Group.Replacement> pending = group.getReplacements();
         Handler failedHandler = getDueHandler(group);
         if (failedHandler == Handler.REPLACE) {
-            pending = pending.subList(1, pending.size());
+            pending = new ArrayList<>(pending.subList(1, pending.size()));
+if (!pending.isEmpty()) {
+// New params for code whose migration failed must not bypass that migration.
+pending.set(0, new Group.Replacement(group.cursor, pending.getFirst().definition(), false)); }
         }
         if (pending.isEmpty()) {
             return false;
@@ -164,7 +173,7 @@ final class GroupLifecycle {
                 .addDeadLetter(
                         group.getName(),
                         Handler.MESSAGE.getFunctionName(),
-                        group.mailbox.inbox.readRecord(group.cursor),
+                        group.mailbox.inbox.readMessage(group.cursor),
                         error);
         group.cursor++;
         group.failureCount = 0;
@@ -201,7 +210,7 @@ final class GroupLifecycle {
     private OperationResult removeGroup(Group group) {
         OperationResult result = new OperationResult.Detached(
                 group.briefcase == null ? null : group.briefcase.read(),
-                group.mailbox.inbox.countMessages(group.cursor, group.getDetachOffset()));
+                group.mailbox.inbox.countMessages(group.cursor, group.getDetachOffset(), group.id));
         completeDetachRequests(group, result);
         group.mailbox.removeGroup(group);
         state.listener.onGroupRemoved(group);

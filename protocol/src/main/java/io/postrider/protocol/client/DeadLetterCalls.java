@@ -28,7 +28,7 @@ final class DeadLetterCalls {
 
     void listLetters(Call<List<MailboxDeadLetter>> call, Selector selector) {
         selections.<List<MailboxDeadLetter>>runOnSelection(
-                call, selector, item -> readLetters(item, new ArrayList<>()), results -> {
+                call, selector, item -> readLetters(item, Operation.ListDeadLetters::new, new ArrayList<>()), results -> {
                     List<MailboxDeadLetter> letters =
                             results.values().stream().flatMap(List::stream).toList();
                     results.keySet().forEach(listedByMailbox::remove);
@@ -37,7 +37,11 @@ final class DeadLetterCalls {
                 });
     }
 
-    void deleteListed(Call<Long> call, Selector selector, boolean force) {
+    void listFailedEvents(Call<List<FailedEvent>> call, Selector selector) {
+selections.<List<MailboxDeadLetter>>runOnSelection(call, selector, item -> readLetters(item, Operation.ListSuspensions::new, new ArrayList<>()),
+results -> call.complete(results.values().stream().flatMap(List::stream).map(event -> new FailedEvent(event.mailbox(), event.group(), event.subject(), event.message(), event.error())).toList())); }
+
+void deleteListed(Call<Long> call, Selector selector, boolean force) {
         sumCounts(call, selector, name -> {
             DeadLetterSelection listed = listedByMailbox.get(name);
             return force ? DELETE_ALL : listed == null ? DELETE_NONE : new Operation.DeleteDeadLetters(listed);
@@ -91,16 +95,16 @@ final class DeadLetterCalls {
         return selected;
     }
 
-    private static void readLetters(BulkRun<List<MailboxDeadLetter>>.Item item, List<MailboxDeadLetter> letters) {
+    private static void readLetters(BulkRun<List<MailboxDeadLetter>>.Item item, Function<Long, Operation> pageFactory, List<MailboxDeadLetter> letters) {
         long afterId = letters.isEmpty() ? 0 : letters.getLast().id();
-        item.executeOperation(new Operation.ListDeadLetters(afterId), result -> {
+        item.executeOperation(pageFactory.apply(afterId), result -> {
             List<DeadLetter> page = ((OperationResult.DeadLetters) result).deadLetters();
             page.forEach(letter -> letters.add(
                     MailboxDeadLetter.of(item.getName(), item.getLocation().mailboxId(), letter)));
             if (page.isEmpty()) {
                 item.succeed(letters);
             } else {
-                readLetters(item, letters);
+                readLetters(item, pageFactory, letters);
             }
         });
     }

@@ -15,10 +15,12 @@ import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs operations wherever their mailboxes are, batched per shard and kind of operation. */
 public final class OperationDispatcher {
     private static final int MAX_BATCHED_ID_COUNT = 256;
+private static final int MAX_BATCHED_PARAMS_BYTES = 2048;
 
     private final Locator locator;
     private final OperationBatcher batcher;
@@ -74,10 +76,14 @@ public final class OperationDispatcher {
         return batcher.addItem(new LaneKey(call.getShardId(), kind, call.isResumed()), call);
     }
 
-    private static boolean hasManyIds(Operation operation) {
-        return operation instanceof Operation.DeleteDeadLetters(Operation.DeadLetterSelection(long _, List<Long> ids))
-                && ids.size() > MAX_BATCHED_ID_COUNT;
-    }
+    private static boolean isLarge(Operation operation) {
+return switch (operation) {
+case Operation.SetParams set -> set.params().length > MAX_BATCHED_PARAMS_BYTES;
+case Operation.DeleteDeadLetters delete -> hasManyIds(delete.selection());
+case Operation.ReplayDeadLetters replay -> hasManyIds(replay.selection());
+default -> false; }; }
+
+private static boolean hasManyIds(Operation.@Nullable DeadLetterSelection selection) { return selection != null && selection.ids().size() > MAX_BATCHED_ID_COUNT; }
 
     private record LaneKey(int shardId, Object kind, boolean resumed) {}
 
@@ -99,9 +105,7 @@ public final class OperationDispatcher {
                         Operation.ReplaceGroup _,
                         Operation.SetController _,
                         Operation.VerifyCreation _ -> first.getOperation().equals(item.getOperation());
-                case Operation.DeleteDeadLetters _ ->
-                    !hasManyIds(first.getOperation()) && !hasManyIds(item.getOperation());
-                default -> true;
+                default -> first.getOperation().equals(item.getOperation()) || !(isLarge(first.getOperation()) || isLarge(item.getOperation()));
             };
         }
 

@@ -1,5 +1,6 @@
 package io.postrider.server.view;
 
+import io.postrider.protocol.client.FailedEvent;
 import static io.postrider.server.view.Trees.createObject;
 
 import io.postrider.protocol.client.MailboxDeadLetter;
@@ -118,7 +119,11 @@ public final class Views {
                 describeError(suspended.error()));
     }
 
-    public static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
+    public static Object describeFailedEvent(FailedEvent event) {
+Message message = event.message();
+return createObject("mailbox", event.mailbox(), "group", event.group(), "subject", event.subject(), "message", message == null ? null : describeMessage(message), "error", describeError(event.error())); }
+
+public static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
         Message message = deadLetter.message();
         return createObject(
                 "mailbox",
