@@ -1,8 +1,5 @@
 package io.postrider.cli.api;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.Call;
 import io.postrider.cli.runtime.Namespace;
@@ -10,7 +7,10 @@ import io.postrider.cli.runtime.Options;
 import io.postrider.protocol.client.DeadLetterReference;
 import io.postrider.protocol.client.Selector;
 import io.postrider.server.view.Views;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.graalvm.polyglot.Value;
@@ -38,31 +38,62 @@ final class RepairFunctions {
                     options,
                     client -> letters == null
                             ? client.deleteDeadLetters(call.getSelector(), options.getFlag("force"))
-                            : client.deleteDeadLetters(letters)); });
-globals.defineFunction("replayDeadLetters", call -> {
-Options options = call.getOptions(1, "force");
-List<Letter> letters = findLetters(call.getValue(0));
-boolean force = options.getFlag("force");
-return call.runOperation(options, client -> letters == null ? client.replayDeadLetters(call.getSelector(), force) : client.replayDeadLetters(letters, force)); });
-globals.defineFunction("listSuspendedGroups", call -> call.runOperation(call.getOptions(1), client -> client.listSuspendedGroups(call.getSelector())).stream().map(Views::describeFailedEvent).toList());
-globals.defineProcedure("setParams", RepairFunctions::setParams); }
+                            : client.deleteDeadLetters(letters));
+        });
+        globals.defineFunction("replayDeadLetters", call -> {
+            Options options = call.getOptions(1, "force");
+            List<Letter> letters = findLetters(call.getValue(0));
+            boolean force = options.getFlag("force");
+            return call.runOperation(
+                    options,
+                    client -> letters == null
+                            ? client.replayDeadLetters(call.getSelector(), force)
+                            : client.replayDeadLetters(letters, force));
+        });
+        globals.defineFunction(
+                "listSuspendedGroups",
+                call ->
+                        call
+                                .runOperation(
+                                        call.getOptions(1), client -> client.listSuspendedGroups(call.getSelector()))
+                                .stream()
+                                .map(Views::describeFailedEvent)
+                                .toList());
+        globals.defineProcedure("setParams", RepairFunctions::setParams);
+    }
 
-private static void setParams(Call call) {
-String group = call.getName(1, "group");
-Options options = call.getOptions(2, "params", "immediate");
-Value defaults = options.findValue("params");
-List<Value> items = call.getValue(0).hasIterator() && !call.getValue(0).isString() ? Arguments.readList(call.getValue(0), "selector", item -> item) : List.of(call.getValue(0));
-List<String> patterns = new ArrayList<>();
-Map<String, byte[]> ownParams = new HashMap<>();
-for (Value item : items) {
-String name = Arguments.readName(item, "mailbox name");
-patterns.add(name);
-if (item.isString() || !item.hasMember("params")) {
-if (defaults == null) { throw new IllegalArgumentException("'params' is missing in options and for '" + name + "'"); }
-} else if (name.contains("*") || item.getMember("params").isNull() || ownParams.put(name, call.getBridge().encode(item.getMember("params"))) != null) {
-throw new IllegalArgumentException("the item '" + name + "' must have params and a name that is unique and not a glob"); } }
-byte[] defaultParams = defaults == null ? new byte[0] : call.getBridge().encode(defaults);
-call.runOperation(options, client -> client.setParams(Selector.of(patterns), group, name -> ownParams.getOrDefault(name, defaultParams), options.getFlag("immediate"))); }
+    private static void setParams(Call call) {
+        String group = call.getName(1, "group");
+        Options options = call.getOptions(2, "params", "immediate");
+        Value defaults = options.findValue("params");
+        List<Value> items = call.getValue(0).hasIterator() && !call.getValue(0).isString()
+                ? Arguments.readList(call.getValue(0), "selector", item -> item)
+                : List.of(call.getValue(0));
+        List<String> patterns = new ArrayList<>();
+        Map<String, byte[]> ownParams = new HashMap<>();
+        for (Value item : items) {
+            String name = Arguments.readName(item, "mailbox name");
+            patterns.add(name);
+            if (item.isString() || !item.hasMember("params")) {
+                if (defaults == null) {
+                    throw new IllegalArgumentException("'params' is missing in options and for '" + name + "'");
+                }
+            } else if (name.contains("*")
+                    || item.getMember("params").isNull()
+                    || ownParams.put(name, call.getBridge().encode(item.getMember("params"))) != null) {
+                throw new IllegalArgumentException(
+                        "the item '" + name + "' must have params and a name that is unique and not a glob");
+            }
+        }
+        byte[] defaultParams = defaults == null ? new byte[0] : call.getBridge().encode(defaults);
+        call.runOperation(
+                options,
+                client -> client.setParams(
+                        Selector.of(patterns),
+                        group,
+                        name -> ownParams.getOrDefault(name, defaultParams),
+                        options.getFlag("immediate")));
+    }
 
     /** Returns null if {@code argument} is a selector, and not an array of items of listDeadLetters. */
     private static @Nullable List<Letter> findLetters(Value argument) {

@@ -45,7 +45,7 @@ public final class Group extends GroupExecution {
     private @Nullable Map<String, Timer> timers;
 
     /** New code or params that take over at {@code offset}. With {@code keepsBriefcase}, migrateBriefcase does not run. */
-public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
+    public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
 
     public Group(Mailbox mailbox, int id, GroupDefinition definition, long cursor) {
         this.mailbox = mailbox;

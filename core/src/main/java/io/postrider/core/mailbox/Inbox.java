@@ -1,12 +1,12 @@
 package io.postrider.core.mailbox;
 
-import java.util.Arrays;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** The retained events of a mailbox: a ring of {@link MessageStore} references, indexed by offset. */
 public class Inbox {
@@ -72,23 +72,30 @@ public class Inbox {
     }
 
     /** Adds the message {@code record} as an event that subscriptions and all other groups skip. */
-public void addReplay(long timeMs, int groupId, byte[] record) {
-byte[] envelope = encodeRecord(new Event(Handler.MESSAGE, timeMs, groupId, ""), record);
-envelope[EventRecord.KIND] |= (byte) EventRecord.REPLAY_FLAG;
-addRecords(Slice.of(envelope)); }
+    public void addReplay(long timeMs, int groupId, byte[] record) {
+        byte[] envelope = encodeRecord(new Event(Handler.MESSAGE, timeMs, groupId, ""), record);
+        envelope[EventRecord.KIND] |= (byte) EventRecord.REPLAY_FLAG;
+        addRecords(Slice.of(envelope));
+    }
 
-/** Returns whether the event at {@code offset} is a message for all groups, or a replay for {@code groupId}. */
-public boolean isMessageFor(long offset, int groupId) {
-if (store.isMessage(getReference(offset))) { return true; }
-Event event = readEvent(offset);
-return event.kind() == Handler.MESSAGE && event.sequence() == groupId; }
+    /** Returns whether the event at {@code offset} is a message for all groups, or a replay for {@code groupId}. */
+    public boolean isMessageFor(long offset, int groupId) {
+        if (store.isMessage(getReference(offset))) {
+            return true;
+        }
+        Event event = readEvent(offset);
+        return event.kind() == Handler.MESSAGE && event.sequence() == groupId;
+    }
 
-/** Returns the record of a message, also if it is a replay. */
-public byte[] readMessage(long offset) {
-byte[] record = readRecord(offset);
-return store.isMessage(getReference(offset)) ? record : Arrays.copyOfRange(record, EventRecord.HEADER_BYTES, record.length); }
+    /** Returns the record of a message, also if it is a replay. */
+    public byte[] readMessage(long offset) {
+        byte[] record = readRecord(offset);
+        return store.isMessage(getReference(offset))
+                ? record
+                : Arrays.copyOfRange(record, EventRecord.HEADER_BYTES, record.length);
+    }
 
-/** Returns the record of an event that is not added to the inbox. */
+    /** Returns the record of an event that is not added to the inbox. */
     public byte[] encodeRecord(Event event, byte[] body) {
         long reference = storeEvent(event, body);
         byte[] record = copyRecord(reference);

@@ -86,8 +86,10 @@ public final class MailboxAssembler {
         group.detachRequests = List.copyOf(image.detachRequests());
         group.setDetachOffset(image.detachOffset());
         group.setReplacements(image.replacements().stream()
-                .map(replacement ->
-                        new Group.Replacement(replacement.offset(), resolveDefinition(replacement.definition()), replacement.keepsBriefcase()))
+                .map(replacement -> new Group.Replacement(
+                        replacement.offset(),
+                        resolveDefinition(replacement.definition()),
+                        replacement.keepsBriefcase()))
                 .toList());
         group.setTimers(image.timers());
         return group;

@@ -2,13 +2,13 @@ package io.postrider.core.policy;
 
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.value.Values;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
+import io.postrider.protocol.value.Values;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,11 +47,15 @@ public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
     }
 
     public @Nullable Failure validateParams(byte[] params) {
-try { Values.validate(Slice.of(params), limits.maxNestingDepth());
-} catch (MalformedDataException exception) { return new Failure(ErrorCode.INVALID_ARGUMENT, "params are invalid: " + exception.getMessage()); }
-return validateMessageSize("params", params.length); }
+        try {
+            Values.validate(Slice.of(params), limits.maxNestingDepth());
+        } catch (MalformedDataException exception) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "params are invalid: " + exception.getMessage());
+        }
+        return validateMessageSize("params", params.length);
+    }
 
-public @Nullable Failure validateMessageSize(String subject, long byteCount) {
+    public @Nullable Failure validateMessageSize(String subject, long byteCount) {
         return Refusals.checkMessageSize(subject, byteCount, limits);
     }
 

@@ -126,8 +126,14 @@ final class OperationEvaluator {
             case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
             case Operation.Poll poll -> pollMessages(mailbox, poll);
             case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
-            case Operation.ListSuspensions list -> listDeadLetters(Arrays.stream(mailbox.groups).filter(group -> group.error != null).map(Failures::describeFailedEvent).toList(), list.afterId());
-case Operation.ReadLog read -> readLog(mailbox, read.afterId());
+            case Operation.ListSuspensions list ->
+                listDeadLetters(
+                        Arrays.stream(mailbox.groups)
+                                .filter(group -> group.error != null)
+                                .map(Failures::describeFailedEvent)
+                                .toList(),
+                        list.afterId());
+            case Operation.ReadLog read -> readLog(mailbox, read.afterId());
             // The mailbox arrived after the request, so the change has not been logged.
             default -> requestRetry(item, 0);
         };

@@ -37,7 +37,7 @@ final class OperationValidator {
             case Operation.AttachGroups attach -> validator.validateGroups(attach.groups());
             case Operation.ReplaceGroup replace -> validator.validateGroups(List.of(replace.group()));
             case Operation.SetParams set -> validator.validateParams(set.params());
-case Operation.SetController controller -> validator.validateController(controller.source());
+            case Operation.SetController controller -> validator.validateController(controller.source());
             case Operation.OpenSubscription open -> validator.validateName("subscription", open.name());
             case Operation.Move move
             when !ShardIds.isDataShard(move.destinationShardId()) ->
@@ -67,8 +67,9 @@ case Operation.SetController controller -> validator.validateController(controll
             case Operation.DetachGroup detach ->
                 createCheck("allowDetach", mailbox, node, Map.of("group", detach.group(), "force", detach.force()));
             case Operation.Delete delete -> createCheck("allowDelete", mailbox, node, Map.of("force", delete.force()));
-            case Operation.SetParams set -> List.of(PolicyService.Check.createForAttach(mailbox.name, mailbox.controller, node, set.group()));
-default ->
+            case Operation.SetParams set ->
+                List.of(PolicyService.Check.createForAttach(mailbox.name, mailbox.controller, node, set.group()));
+            default ->
                 getGroups(operation).stream()
                         .map(group -> PolicyService.Check.createForAttach(
                                 mailbox.name, mailbox.controller, node, group.name()))

@@ -74,8 +74,10 @@ final class TaskPlanner {
                     return task;
                 }
             } else if (event.kind() == Handler.MESSAGE) {
-if (event.sequence() == group.id) { return addReplayTask(group); }
-} else if (group.definition.code().hasHandler(event.kind())) {
+                if (event.sequence() == group.id) {
+                    return addReplayTask(group);
+                }
+            } else if (group.definition.code().hasHandler(event.kind())) {
                 return addEventTask(group, event);
             }
         }
@@ -148,13 +150,14 @@ if (event.sequence() == group.id) { return addReplayTask(group); }
     }
 
     private WorkBatch.Task addReplayTask(Group group) {
-byte[] record = group.mailbox.inbox.readMessage(group.executedOffset);
-WorkBatch.Task task = addTask(group, Handler.MESSAGE, 1, isCommitDue(group, group.executedOffset + 1));
-task.recordPosition = lane.batch.records.getSize();
-lane.batch.records.writeRaw(record, 0, record.length);
-return task; }
+        byte[] record = group.mailbox.inbox.readMessage(group.executedOffset);
+        WorkBatch.Task task = addTask(group, Handler.MESSAGE, 1, isCommitDue(group, group.executedOffset + 1));
+        task.recordPosition = lane.batch.records.getSize();
+        lane.batch.records.writeRaw(record, 0, record.length);
+        return task;
+    }
 
-/** Estimates the size of the range from the mean size of the retained events. */
+    /** Estimates the size of the range from the mean size of the retained events. */
     private boolean hasLargeUncommittedRange(Group group, long endOffset) {
         Inbox inbox = group.mailbox.inbox;
         return inbox.getByteCount() >= commitBytes
@@ -184,8 +187,10 @@ return task; }
             lane.load(group, group.getReplacements().getFirst().definition());
         }
         WorkBatch.Task task = addEventTask(group, new Event(handler, loop.getWallClockMs(), 0, ""));
-if (handler == Handler.REPLACE && group.getReplacements().getFirst().keepsBriefcase()) { task.runCount = 0; }
-return task;
+        if (handler == Handler.REPLACE && group.getReplacements().getFirst().keepsBriefcase()) {
+            task.runCount = 0;
+        }
+        return task;
     }
 
     private WorkBatch.Task addEventTask(Group group, Event event) {

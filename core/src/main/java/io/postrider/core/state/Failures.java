@@ -1,10 +1,10 @@
 package io.postrider.core.state;
 
-import io.postrider.protocol.model.Handler;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.rpc.Failure;
 import java.util.Objects;
@@ -32,11 +32,18 @@ public final class Failures {
     }
 
     /** Returns the event at which {@code group} is suspended, in the form of a dead letter with the group's id. */
-public static DeadLetter describeFailedEvent(Group group) {
-Handler handler = GroupLifecycle.getDueHandler(group);
-return new DeadLetter(group.id, group.getName(), handler.getFunctionName(), handler == Handler.MESSAGE ? group.mailbox.inbox.readMessage(group.cursor) : null, Objects.requireNonNull(group.error), false); }
+    public static DeadLetter describeFailedEvent(Group group) {
+        Handler handler = GroupLifecycle.getDueHandler(group);
+        return new DeadLetter(
+                group.id,
+                group.getName(),
+                handler.getFunctionName(),
+                handler == Handler.MESSAGE ? group.mailbox.inbox.readMessage(group.cursor) : null,
+                Objects.requireNonNull(group.error),
+                false);
+    }
 
-public static Failure describeMissingGroup(Mailbox mailbox, String group) {
+    public static Failure describeMissingGroup(Mailbox mailbox, String group) {
         return new Failure(
                 ErrorCode.GROUP_NOT_FOUND, "group '" + group + "' is not attached to '" + mailbox.name + "'");
     }

@@ -59,16 +59,18 @@ final class GroupLifecycle {
         return OperationResult.COMPLETED;
     }
 
-    OperationResult replace(Group group, GroupSpec spec, boolean immediate) { return replace(group, spec, immediate, false); }
+    OperationResult replace(Group group, GroupSpec spec, boolean immediate) {
+        return replace(group, spec, immediate, false);
+    }
 
-private OperationResult replace(Group group, GroupSpec spec, boolean immediate, boolean keepsBriefcase) {
+    private OperationResult replace(Group group, GroupSpec spec, boolean immediate, boolean keepsBriefcase) {
         GroupDefinition latest = group.getLatestDefinition();
         GroupDefinition definition = state.interner.define(spec, latest, state.limits);
         // Replacing with the same definition must not migrate again, so that a script can be run twice.
         if (!latest.hasSameContent(definition)) {
             long offset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
-            group.setReplacements(
-                    ImmutableLists.append(group.getReplacements(), new Group.Replacement(offset, definition, keepsBriefcase)));
+            group.setReplacements(ImmutableLists.append(
+                    group.getReplacements(), new Group.Replacement(offset, definition, keepsBriefcase)));
         }
         if (immediate && group.error == null && !group.getReplacements().isEmpty()) {
             makeReplacementsDue(group);
@@ -79,10 +81,12 @@ private OperationResult replace(Group group, GroupSpec spec, boolean immediate, 
     }
 
     OperationResult setParams(Group group, Operation.SetParams operation) {
-GroupSpec spec = new GroupSpec(group.getName(), group.getLatestDefinition().code(), operation.params(), null, 0);
-return replace(group, spec, operation.immediate(), true); }
+        GroupSpec spec =
+                new GroupSpec(group.getName(), group.getLatestDefinition().code(), operation.params(), null, 0);
+        return replace(group, spec, operation.immediate(), true);
+    }
 
-/** Makes the pending replacements due. Completed runs of the old code still commit, so the cursor may pass their offset. */
+    /** Makes the pending replacements due. Completed runs of the old code still commit, so the cursor may pass their offset. */
     private void makeReplacementsDue(Group group) {
         if (group.briefcase == null) {
             advanceReplacements(group);
@@ -95,7 +99,8 @@ return replace(group, spec, operation.immediate(), true); }
 
     private static void moveReplacementsToCursor(Group group, List<Group.Replacement> pending) {
         group.setReplacements(pending.stream()
-                .map(replacement -> new Group.Replacement(group.cursor, replacement.definition(), replacement.keepsBriefcase()))
+                .map(replacement ->
+                        new Group.Replacement(group.cursor, replacement.definition(), replacement.keepsBriefcase()))
                 .toList());
     }
 
@@ -105,9 +110,12 @@ return replace(group, spec, operation.immediate(), true); }
         Handler failedHandler = getDueHandler(group);
         if (failedHandler == Handler.REPLACE) {
             pending = new ArrayList<>(pending.subList(1, pending.size()));
-if (!pending.isEmpty()) {
-// New params for code whose migration failed must not bypass that migration.
-pending.set(0, new Group.Replacement(group.cursor, pending.getFirst().definition(), false)); }
+            if (!pending.isEmpty()) {
+                // New params for code whose migration failed must not bypass that migration.
+                pending.set(
+                        0,
+                        new Group.Replacement(group.cursor, pending.getFirst().definition(), false));
+            }
         }
         if (pending.isEmpty()) {
             return false;

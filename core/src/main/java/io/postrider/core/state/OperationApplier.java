@@ -91,8 +91,8 @@ final class OperationApplier {
             case Operation.DeleteSubscription delete -> SubscriptionApplier.deleteSubscription(mailbox, delete);
             case Operation.DeleteDeadLetters delete -> DeadLetterApplier.deleteLetters(mailbox, delete.selection());
             case Operation.ReplayDeadLetters replay -> DeadLetterApplier.replayLetters(state, mailbox, replay);
-case Operation.SetParams set -> updateGroup(mailbox, set.group(), group -> groups.setParams(group, set));
-case Operation.Refuse refusal -> refusal.failure();
+            case Operation.SetParams set -> updateGroup(mailbox, set.group(), group -> groups.setParams(group, set));
+            case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
         };
     }

@@ -1,6 +1,5 @@
 package io.postrider.protocol.client;
 
-import java.util.function.Function;
 import io.postrider.protocol.cluster.ClusterAdmin;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,14 +155,17 @@ public class ClusterClient {
     }
 
     /**
- * Like {@code replaceGroup} with the group's own code, but does not migrate the briefcase.
- *
- * @param paramsByMailbox returns the encoded params for a mailbox name; it runs on the event loop
- */
-public final CompletableFuture<Void> setParams(Selector selector, String group, Function<String, byte[]> paramsByMailbox, boolean immediate) {
-return runner.runCall("setParams", options, call -> selections.setParams(call, selector, group, paramsByMailbox, immediate)); }
+     * Like {@code replaceGroup} with the group's own code, but does not migrate the briefcase.
+     *
+     * @param paramsByMailbox returns the encoded params for a mailbox name; it runs on the event loop
+     */
+    public final CompletableFuture<Void> setParams(
+            Selector selector, String group, Function<String, byte[]> paramsByMailbox, boolean immediate) {
+        return runner.runCall(
+                "setParams", options, call -> selections.setParams(call, selector, group, paramsByMailbox, immediate));
+    }
 
-/** Detaches a group after it has handled all that was accepted before, or at once with {@code force}. */
+    /** Detaches a group after it has handled all that was accepted before, or at once with {@code force}. */
     public final CompletableFuture<Map<String, DetachedGroup>> detachGroup(
             Selector selector, String group, boolean force) {
         Operation operation = new Operation.DetachGroup(group, force, true);
@@ -282,20 +285,28 @@ return runner.runCall("setParams", options, call -> selections.setParams(call, s
     }
 
     /** Hands each skipped message to its own group again and repeats each failed send. Returns their number. */
-public final CompletableFuture<Long> replayDeadLetters(Selector selector, boolean force) {
-Operation operation = new Operation.ReplayDeadLetters(null, force);
-return runner.runCall("replayDeadLetters", options, call -> deadLetters.sumCounts(call, selector, _ -> operation)); }
+    public final CompletableFuture<Long> replayDeadLetters(Selector selector, boolean force) {
+        Operation operation = new Operation.ReplayDeadLetters(null, force);
+        return runner.runCall(
+                "replayDeadLetters", options, call -> deadLetters.sumCounts(call, selector, _ -> operation));
+    }
 
-/** Replays those of {@code letters} that still exist. Only {@code force} repeats a send that is in doubt. */
-public final CompletableFuture<Long> replayDeadLetters(List<? extends DeadLetterReference> letters, boolean force) {
-List<DeadLetterReference> copy = List.copyOf(letters);
-return runner.runCall("replayDeadLetters", options, call -> deadLetters.applyToLetters(call, copy, selection -> new Operation.ReplayDeadLetters(selection, force))); }
+    /** Replays those of {@code letters} that still exist. Only {@code force} repeats a send that is in doubt. */
+    public final CompletableFuture<Long> replayDeadLetters(List<? extends DeadLetterReference> letters, boolean force) {
+        List<DeadLetterReference> copy = List.copyOf(letters);
+        return runner.runCall(
+                "replayDeadLetters",
+                options,
+                call -> deadLetters.applyToLetters(
+                        call, copy, selection -> new Operation.ReplayDeadLetters(selection, force)));
+    }
 
-/** Returns the event at which each suspended group has stopped. */
-public final CompletableFuture<List<FailedEvent>> listSuspendedGroups(Selector selector) {
-return runner.runCall("listSuspendedGroups", options, call -> deadLetters.listFailedEvents(call, selector)); }
+    /** Returns the event at which each suspended group has stopped. */
+    public final CompletableFuture<List<FailedEvent>> listSuspendedGroups(Selector selector) {
+        return runner.runCall("listSuspendedGroups", options, call -> deadLetters.listFailedEvents(call, selector));
+    }
 
-/** Returns the retained {@code ctx.log} lines after {@code afterId}, or none if there is none within {@code waitMs}. */
+    /** Returns the retained {@code ctx.log} lines after {@code afterId}, or none if there is none within {@code waitMs}. */
     public final CompletableFuture<List<LogLine>> readLog(String mailbox, long afterId, long waitMs) {
         return runner.runCall("readLog", options, call -> {
             Arguments.checkMailboxName(mailbox, getCachedLimits());

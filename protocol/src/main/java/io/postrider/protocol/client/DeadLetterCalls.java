@@ -28,7 +28,10 @@ final class DeadLetterCalls {
 
     void listLetters(Call<List<MailboxDeadLetter>> call, Selector selector) {
         selections.<List<MailboxDeadLetter>>runOnSelection(
-                call, selector, item -> readLetters(item, Operation.ListDeadLetters::new, new ArrayList<>()), results -> {
+                call,
+                selector,
+                item -> readLetters(item, Operation.ListDeadLetters::new, new ArrayList<>()),
+                results -> {
                     List<MailboxDeadLetter> letters =
                             results.values().stream().flatMap(List::stream).toList();
                     results.keySet().forEach(listedByMailbox::remove);
@@ -38,10 +41,18 @@ final class DeadLetterCalls {
     }
 
     void listFailedEvents(Call<List<FailedEvent>> call, Selector selector) {
-selections.<List<MailboxDeadLetter>>runOnSelection(call, selector, item -> readLetters(item, Operation.ListSuspensions::new, new ArrayList<>()),
-results -> call.complete(results.values().stream().flatMap(List::stream).map(event -> new FailedEvent(event.mailbox(), event.group(), event.subject(), event.message(), event.error())).toList())); }
+        selections.<List<MailboxDeadLetter>>runOnSelection(
+                call,
+                selector,
+                item -> readLetters(item, Operation.ListSuspensions::new, new ArrayList<>()),
+                results -> call.complete(results.values().stream()
+                        .flatMap(List::stream)
+                        .map(event -> new FailedEvent(
+                                event.mailbox(), event.group(), event.subject(), event.message(), event.error()))
+                        .toList()));
+    }
 
-void deleteListed(Call<Long> call, Selector selector, boolean force) {
+    void deleteListed(Call<Long> call, Selector selector, boolean force) {
         sumCounts(call, selector, name -> {
             DeadLetterSelection listed = listedByMailbox.get(name);
             return force ? DELETE_ALL : listed == null ? DELETE_NONE : new Operation.DeleteDeadLetters(listed);
@@ -95,7 +106,10 @@ void deleteListed(Call<Long> call, Selector selector, boolean force) {
         return selected;
     }
 
-    private static void readLetters(BulkRun<List<MailboxDeadLetter>>.Item item, Function<Long, Operation> pageFactory, List<MailboxDeadLetter> letters) {
+    private static void readLetters(
+            BulkRun<List<MailboxDeadLetter>>.Item item,
+            Function<Long, Operation> pageFactory,
+            List<MailboxDeadLetter> letters) {
         long afterId = letters.isEmpty() ? 0 : letters.getLast().id();
         item.executeOperation(pageFactory.apply(afterId), result -> {
             List<DeadLetter> page = ((OperationResult.DeadLetters) result).deadLetters();

@@ -1,8 +1,8 @@
 package io.postrider.protocol.client;
 
+import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Operation;
@@ -70,18 +70,34 @@ final class SelectionCalls {
                 shard == null ? List.of(description.node()) : shard.membership().voters());
     }
 
-    void setParams(Call<Void> call, Selector selector, String group, Function<String, byte[]> paramsByMailbox, boolean immediate) {
-Limits limits = router.getTopology().getSnapshot().getLimits();
-Arguments.checkName("group", group, limits);
-// Mailboxes with the same params share an operation, which a request then encodes once.
-IdentityHashMap<byte[], Operation> operations = new IdentityHashMap<>();
-this.<OperationResult>runOnSelection(call, selector, item -> {
-byte[] params = paramsByMailbox.apply(item.getName());
-if (params == null) { throw new PostriderException(ErrorCode.INVALID_ARGUMENT, "params are missing for mailbox '" + item.getName() + "'"); }
-Arguments.checkMessageSize("params", params.length, limits);
-item.executeOperation(operations.computeIfAbsent(params, _ -> new Operation.SetParams(group, params, immediate)), item::succeed); }, _ -> call.complete(null)); }
+    void setParams(
+            Call<Void> call,
+            Selector selector,
+            String group,
+            Function<String, byte[]> paramsByMailbox,
+            boolean immediate) {
+        Limits limits = router.getTopology().getSnapshot().getLimits();
+        Arguments.checkName("group", group, limits);
+        // Mailboxes with the same params share an operation, which a request then encodes once.
+        IdentityHashMap<byte[], Operation> operations = new IdentityHashMap<>();
+        this.<OperationResult>runOnSelection(
+                call,
+                selector,
+                item -> {
+                    byte[] params = paramsByMailbox.apply(item.getName());
+                    if (params == null) {
+                        throw new PostriderException(
+                                ErrorCode.INVALID_ARGUMENT, "params are missing for mailbox '" + item.getName() + "'");
+                    }
+                    Arguments.checkMessageSize("params", params.length, limits);
+                    item.executeOperation(
+                            operations.computeIfAbsent(params, _ -> new Operation.SetParams(group, params, immediate)),
+                            item::succeed);
+                },
+                _ -> call.complete(null));
+    }
 
-void readBriefcases(
+    void readBriefcases(
             Call<?> call, Selector selector, String group, Consumer<Map<String, EncodedValue>> onSucceeded) {
         Function<OperationResult, EncodedValue> converter =
                 result -> EncodedValue.ofBriefcase(((OperationResult.BriefcaseValue) result).briefcase());

@@ -12,9 +12,9 @@ public final class EventRecord {
     /** Position of the uint16 ordinal of the event's {@link Handler}. */
     public static final int KIND = 4;
     /** Marks the kind of a message for one group only. The sequence is the group's id, and the body is the message's record. */
-public static final int REPLAY_FLAG = 0x80;
+    public static final int REPLAY_FLAG = 0x80;
 
-/** Position of the uint16 length of the sender's name. */
+    /** Position of the uint16 length of the sender's name. */
     public static final int SENDER_LENGTH = 6;
     /** Position of the int64 time of acceptance, in milliseconds since the Unix epoch. */
     public static final int ACCEPTED_AT_MS = 8;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs operations wherever their mailboxes are, batched per shard and kind of operation. */
 public final class OperationDispatcher {
     private static final int MAX_BATCHED_ID_COUNT = 256;
-private static final int MAX_BATCHED_PARAMS_BYTES = 2048;
+    private static final int MAX_BATCHED_PARAMS_BYTES = 2048;
 
     private final Locator locator;
     private final OperationBatcher batcher;
@@ -77,13 +77,17 @@ private static final int MAX_BATCHED_PARAMS_BYTES = 2048;
     }
 
     private static boolean isLarge(Operation operation) {
-return switch (operation) {
-case Operation.SetParams set -> set.params().length > MAX_BATCHED_PARAMS_BYTES;
-case Operation.DeleteDeadLetters delete -> hasManyIds(delete.selection());
-case Operation.ReplayDeadLetters replay -> hasManyIds(replay.selection());
-default -> false; }; }
+        return switch (operation) {
+            case Operation.SetParams set -> set.params().length > MAX_BATCHED_PARAMS_BYTES;
+            case Operation.DeleteDeadLetters delete -> hasManyIds(delete.selection());
+            case Operation.ReplayDeadLetters replay -> hasManyIds(replay.selection());
+            default -> false;
+        };
+    }
 
-private static boolean hasManyIds(Operation.@Nullable DeadLetterSelection selection) { return selection != null && selection.ids().size() > MAX_BATCHED_ID_COUNT; }
+    private static boolean hasManyIds(Operation.@Nullable DeadLetterSelection selection) {
+        return selection != null && selection.ids().size() > MAX_BATCHED_ID_COUNT;
+    }
 
     private record LaneKey(int shardId, Object kind, boolean resumed) {}
 
@@ -105,7 +109,9 @@ private static boolean hasManyIds(Operation.@Nullable DeadLetterSelection select
                         Operation.ReplaceGroup _,
                         Operation.SetController _,
                         Operation.VerifyCreation _ -> first.getOperation().equals(item.getOperation());
-                default -> first.getOperation().equals(item.getOperation()) || !(isLarge(first.getOperation()) || isLarge(item.getOperation()));
+                default ->
+                    first.getOperation().equals(item.getOperation())
+                            || !(isLarge(first.getOperation()) || isLarge(item.getOperation()));
             };
         }
 

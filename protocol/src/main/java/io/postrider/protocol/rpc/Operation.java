@@ -134,20 +134,23 @@ public sealed interface Operation {
     record DeleteDeadLetters(@Nullable DeadLetterSelection selection) implements Deduplicated {}
 
     /**
- * Queues skipped messages for their own groups, and failed sends in the outbox. Returns {@code Counted}.
- *
- * @param selection null selects all
- * @param force whether to repeat a send that may have been accepted
- */
-@Tag(41) record ReplayDeadLetters(@Nullable DeadLetterSelection selection, boolean force) implements Deduplicated {}
+     * Queues skipped messages for their own groups, and failed sends in the outbox. Returns {@code Counted}.
+     *
+     * @param selection null selects all
+     * @param force whether to repeat a send that may have been accepted
+     */
+    @Tag(41)
+    record ReplayDeadLetters(@Nullable DeadLetterSelection selection, boolean force) implements Deduplicated {}
 
-/** Like {@link ListDeadLetters}, for the events at which groups are suspended. The ids are those of the groups. */
-@Tag(42) record ListSuspensions(long afterId) implements Read {}
+    /** Like {@link ListDeadLetters}, for the events at which groups are suspended. The ids are those of the groups. */
+    @Tag(42)
+    record ListSuspensions(long afterId) implements Read {}
 
-/** Like {@link ReplaceGroup} with the group's own code, but does not migrate the briefcase. */
-@Tag(43) record SetParams(String group, byte[] params, boolean immediate) implements Deduplicated {}
+    /** Like {@link ReplaceGroup} with the group's own code, but does not migrate the briefcase. */
+    @Tag(43)
+    record SetParams(String group, byte[] params, boolean immediate) implements Deduplicated {}
 
-/** The dead letters that a client has listed, and the mailbox that had them. */
+    /** The dead letters that a client has listed, and the mailbox that had them. */
     record DeadLetterSelection(long mailboxId, List<Long> ids) {}
 
     /** Returns the retained {@code LogLines} with ids above {@code afterId}; {@code Pending} while there is none. */

@@ -1,8 +1,8 @@
 package io.postrider.server.view;
 
-import io.postrider.protocol.client.FailedEvent;
 import static io.postrider.server.view.Trees.createObject;
 
+import io.postrider.protocol.client.FailedEvent;
 import io.postrider.protocol.client.MailboxDeadLetter;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.MailboxMove;
@@ -120,10 +120,21 @@ public final class Views {
     }
 
     public static Object describeFailedEvent(FailedEvent event) {
-Message message = event.message();
-return createObject("mailbox", event.mailbox(), "group", event.group(), "subject", event.subject(), "message", message == null ? null : describeMessage(message), "error", describeError(event.error())); }
+        Message message = event.message();
+        return createObject(
+                "mailbox",
+                event.mailbox(),
+                "group",
+                event.group(),
+                "subject",
+                event.subject(),
+                "message",
+                message == null ? null : describeMessage(message),
+                "error",
+                describeError(event.error()));
+    }
 
-public static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
+    public static Object describeDeadLetter(MailboxDeadLetter deadLetter) {
         Message message = deadLetter.message();
         return createObject(
                 "mailbox",
