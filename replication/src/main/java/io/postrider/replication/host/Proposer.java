@@ -146,6 +146,7 @@ final class Proposer {
                 || isChangeInProgress()) {
             return false;
         }
+        consensus.sendDeferredEntries();
         transferTarget = target;
         transferTickCount = 0;
         isTimeoutNowSent = false;

@@ -61,7 +61,7 @@ final class LeaderRole {
         this.listener = listener;
         log = context.log();
         startNanos = context.getLoop().getNanoTime();
-        deferral = new EntryDeferral(context.getLoop(), () -> replicators.forEach(Replicator::sendNewEntries));
+        deferral = new EntryDeferral(context.getLoop(), this::sendDeferredEntries);
         firstIndex = log.getIndex().getLastIndex() + 1;
         updateReplicators();
         byte[] nonce = new byte[Long.BYTES];
@@ -108,6 +108,10 @@ final class LeaderRole {
         confirmations.add(new Confirmation(lastSequence + 1, callback));
         isHeartbeatDue = true;
         scheduleFlush();
+    }
+
+    void sendDeferredEntries() {
+        replicators.forEach(Replicator::sendNewEntries);
     }
 
     void sendHeartbeat(long nodeId) {

@@ -142,6 +142,11 @@ public final class RaftCore {
         Objects.requireNonNull(leader).confirmLeadership(callback);
     }
 
+    /** Requires leadership. */
+    public void sendDeferredEntries() {
+        Objects.requireNonNull(leader).sendDeferredEntries();
+    }
+
     /** Returns the other members, or none if this replica does not lead. */
     public List<FollowerHealth> listFollowers() {
         return leader == null ? List.of() : leader.listFollowers();
