@@ -1,5 +1,7 @@
 # Pacing at full load
 
+[batch-once.md](batch-once.md) replaced these modes.
+
 ## Problem
 
 A leader proposed an entry in every loop iteration. At full load, system calls, wake-ups and log writer threads took about

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>An interval is a power of two, and batches leave at its multiples on the wall clock. One wake-up thus serves all shards,
  * and the batches of many senders reach a shard together and share an entry. Only speed depends on the wall clock. See
- * journal/sender-batching.md.
+ * journal/batch-once.md.
  */
 public final class BatchClock {
     private static final long MIN_INTERVAL_NS = 1L << 19;

@@ -44,6 +44,9 @@ final class ShardSender {
     private int bytesInFlight;
     private int lastMessageCount;
     private long lastBatchAtNs;
+    /** When a batch last left no message behind. */
+    private long lastCompleteBatchAtNs;
+
     private long firstReadyAtNs;
     private long smoothedRoundTripNs;
     private boolean urgent;
@@ -113,18 +116,16 @@ final class ShardSender {
     }
 
     private void sendDueBatches() {
-        while (!readyChannels.isEmpty() && bytesInFlight < MAX_BYTES_IN_FLIGHT) {
-            if (!urgent && readyBytes < fullBatchBytes) {
-                if (bytesByBatch.size() >= MAX_PARTIAL_BATCHES_IN_FLIGHT) {
-                    return;
-                }
-                long dueNs = context.batchClock.getNextBatchNs(lastBatchAtNs, smoothedRoundTripNs);
-                if (isStream() && context.loop.getNanoTime() - dueNs < 0) {
-                    startTimer(dueNs + TIMER_DELAY_NS);
-                    return;
-                }
-            }
+        long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, smoothedRoundTripNs);
+        boolean isEarly = isStream() && context.loop.getNanoTime() - dueNs < 0;
+        boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT;
+        while (!readyChannels.isEmpty()
+                && bytesInFlight < MAX_BYTES_IN_FLIGHT
+                && (isDue || urgent || readyBytes >= fullBatchBytes)) {
             sendBatch();
+        }
+        if (isEarly && !readyChannels.isEmpty()) {
+            startTimer(dueNs + TIMER_DELAY_NS);
         }
     }
 
@@ -178,6 +179,9 @@ final class ShardSender {
         }
         long sentAtNs = context.loop.getNanoTime();
         lastBatchAtNs = sentAtNs;
+        if (readyChannels.isEmpty()) {
+            lastCompleteBatchAtNs = sentAtNs;
+        }
         lastMessageCount = messageCount;
         bytesByBatch.put(batch, writer.getSize());
         bytesInFlight += writer.getSize();
