@@ -36,6 +36,7 @@ class PagedBriefcaseTest {
             b.table = Object.freeze(Object.fromEntries(entries)) | b.table.key7.count++                     | b.table.key7.count
             b.set = new Set(entries.flat())                      | b.set.add(b.n++)                         | b.set.size - 10000
             b.list = entries                                     | b.list.push(b.list.shift())              | b.list[0][0].slice(3) - 0
+            b.list = entries                                     | b.list.push(b.list.shift()); b.list.indexOf(0) | b.list[0][0].slice(3) - 0
             b.list = entries                                     | b.list.splice(2500, 0, ++b.n)            | b.list[2500]
             b.list = entries; b.table = new Map(entries)         | b.list[7][1].count++                     | b.table.get('key7').count
             b.list = entries; b.self = b; b.latest = entries[7]  | b.self.latest[1].count++                 | b.list[7][1].count

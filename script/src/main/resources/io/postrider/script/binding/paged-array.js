@@ -163,15 +163,42 @@ export class PagedArray extends LazyChain {
 
   /** @param {PageEncoder} encoder */
   draftPages(encoder) {
-    if (this.materialized !== null) this.draftElements(encoder, this.beginCompleteDraft(encoder), this.materialized);
-    else
+    if (this.materialized === null) {
       for (const page of this.loadedPages) this.draftElements(encoder, encoder.beginDraft(this, [page]), page.content);
+    } else if (this.pages.length === 0 || this.hasNewAttributes(encoder)) {
+      this.draftElements(encoder, this.beginCompleteDraft(encoder), this.materialized);
+    } else {
+      const origin = this.starts[0] + this.estimateShift();
+      const boundaries = this.starts.map((start) => Math.max(0, start - origin));
+      this.pages.forEach((page, index) => {
+        this.draftElements(
+          encoder,
+          encoder.beginDraft(this, [page]),
+          this.materialized,
+          boundaries[index],
+          boundaries[index + 1],
+        );
+      });
+    }
+  }
+
+  /** Returns by how many indexes the middle of the materialized array has moved down. A wrong result only changes more pages. */
+  estimateShift() {
+    const middle = this.pages.length >> 1;
+    const start = this.starts[middle] - this.starts[0];
+    /** @type {unknown[]} */
+    const sample = this.pages[middle].content.slice(0, 16);
+    for (let shift = 0; shift <= start; shift++) {
+      if (sample.every((element, offset) => Object.is(element, this.materialized[start - shift + offset])))
+        return shift;
+    }
+    return 0;
   }
 
   /** @param {PageEncoder} encoder @param {Draft} draft @param {unknown[]} elements */
-  draftElements(encoder, draft, elements) {
-    encoder.checkSize(elements.length);
-    for (let index = 0; index < elements.length; index++) {
+  draftElements(encoder, draft, elements, start = 0, end = elements.length) {
+    encoder.checkSize(end - start);
+    for (let index = start; index < Math.min(end, elements.length); index++) {
       encoder.writeElement(elements, index, this.depth);
       draft.endEntry();
     }
