@@ -1,6 +1,7 @@
 package io.postrider.protocol.client;
 
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
@@ -18,6 +19,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +37,7 @@ final class PlacementCalls {
     private static final int MAX_MOVE_RETRIES = 3;
     private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
     private static final int MAX_INTERLEAVED_TARGETS = 16;
+    private static final Codec<MailboxSpec> SPEC_CODEC = Codec.of(MailboxSpec.class);
 
     private final Router router;
     private final SessionPool sessions;
@@ -44,14 +47,20 @@ final class PlacementCalls {
         this.sessions = sessions;
     }
 
-    /** Where a name is listed twice, the first entry counts, as it would in two calls. */
+    /** A name may be listed twice with the same groups and controller, as it may be created twice. */
     void createMailboxes(Call<Void> call, List<MailboxSpec> specs) {
         Map<String, MailboxSpec> specsByName = HashMap.newHashMap(specs.size());
         SharedResolutions resolutions = new SharedResolutions(router.getTargets(), 1);
         // One request carries one set of code, so mailboxes with equal code are made adjacent.
         Map<InitialCode, List<SelectedMailbox>> mailboxesByCode = new LinkedHashMap<>();
         for (MailboxSpec spec : specs) {
-            if (specsByName.putIfAbsent(spec.name(), spec) == null) {
+            MailboxSpec previous = specsByName.putIfAbsent(spec.name(), spec);
+            if (previous != null && !Arrays.equals(encodeCode(previous), encodeCode(spec))) {
+                throw new PostriderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "mailbox '" + spec.name() + "' is listed twice with different groups or controllers");
+            }
+            if (previous == null) {
                 resolutions.countItem(spec.target());
                 mailboxesByCode
                         .computeIfAbsent(new InitialCode(spec.groups(), spec.controller()), _ -> new ArrayList<>())
@@ -161,6 +170,12 @@ final class PlacementCalls {
                 placement ->
                         item.setStep(creations.createMailbox(spec, placement.assignShard(), RequestId.NONE, callback)),
                 failure -> item.setStep(creations.failUnlessExists(spec, failure, RequestId.NONE, callback)));
+    }
+
+    private static byte[] encodeCode(MailboxSpec spec) {
+        return SPEC_CODEC
+                .encode(new MailboxSpec("", Target.ANY, spec.groups(), spec.controller()))
+                .copyBytes();
     }
 
     private record InitialCode(

@@ -2,6 +2,7 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.PostriderException;
@@ -9,9 +10,11 @@ import io.postrider.protocol.client.PostriderException.Outcome;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
@@ -119,6 +122,42 @@ class RefusalRetryTest {
         heldRequests.forEach(Runnable::run);
         fixture.runFor(1000);
         assertThat(fixture.describeMailbox("rig").groups()).isEmpty();
+    }
+
+    @Test
+    void copyFromAnEarlierOwnerDoesNotApplyAnEffectThatBecameADeadLetter() {
+        fixture.await(fixture.getOperator().createMailbox("target", Target.ofMachine("machine-1")));
+        List<Runnable> heldEffects = new ArrayList<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            boolean isMoveEffect = type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                    && execute.groups().getFirst().operation() instanceof Operation.Move
+                    && execute.groups()
+                                    .getFirst()
+                                    .items()
+                                    .getFirst()
+                                    .requestId()
+                                    .sessionId()
+                            < 0;
+            return !isMoveEffect || !heldEffects.add(delivery);
+        });
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.ATTACH) {
+                run.emitEffect(new Effect.MoveMailbox("target", Target.ofMachine("machine-2")));
+            }
+        });
+        fixture.await(attachGroup());
+        cluster.waitUntil("the effect is sent", () -> !heldEffects.isEmpty());
+        fixture.getMachine(2).kill();
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of("rig"), Target.ofMachine("machine-1")));
+        cluster.waitUntil(
+                "the effect is a dead letter",
+                () -> fixture.describeMailbox("rig").deadLetterCount() == 1);
+        fixture.getMachine(2).start();
+        cluster.waitUntilReplicated();
+        List.copyOf(heldEffects).forEach(Runnable::run);
+        fixture.runFor(5000);
+        assertThat(fixture.describeMailbox("target").location().epoch()).isEqualTo(1);
     }
 
     /** A later leader may have applied an earlier copy. */

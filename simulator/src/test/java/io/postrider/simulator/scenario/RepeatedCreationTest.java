@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A creation of a name that is in use succeeds only if that mailbox is the one that the caller asks for. */
@@ -58,6 +59,17 @@ class RepeatedCreationTest {
                         .getLatestDefinition()
                         .codeHash())
                 .isEqualTo(replacement.code().computeHash());
+    }
+
+    @Test
+    void nameMayBeListedTwiceOnlyWithTheSameGroups() {
+        Function<Integer, MailboxSpec> createSpec = maxCelsius -> new MailboxSpec(
+                "rig", Target.ANY, List.of(defineGroup("limits", "version 1", Map.of("maxCelsius", maxCelsius))), null);
+        scenario.assertFailure(
+                scenario.operator.createMailboxes(List.of(createSpec.apply(100), createSpec.apply(80))),
+                ErrorCode.INVALID_ARGUMENT,
+                "listed twice");
+        scenario.cluster.await(scenario.operator.createMailboxes(List.of(createSpec.apply(80), createSpec.apply(80))));
     }
 
     @Test
