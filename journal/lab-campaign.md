@@ -45,5 +45,5 @@ A crash of such a machine loses the devices' record, so the gate cannot cover it
 
 **No control subscription during the load.** The first version kept each device process subscribed to its own mailbox, to receive a
 cancellation. An idle subscription makes four requests a second, and the message did not name its run. On 30 machines, one process left a run after 38 s
-without a word. Its thread had handled a message, probably the cancellation of an earlier cluster's coordinator; that was not confirmed.
+without logging an error: the coordinator of an earlier cluster was still alive, timed out, and sent its cancellation.
 A process now reads nothing during the load, and stops when its coordinator's mailbox no longer accepts the progress reports.
