@@ -1,7 +1,7 @@
 """Checks of the scenarios in probes.js, the HTTP probe and the idle mailboxes."""
 
 from collections import Counter
-from itertools import chain, pairwise, product
+from itertools import pairwise, product
 
 from history import compute_overlap_ms
 
@@ -147,8 +147,9 @@ def check_plans(history):
             sent = {result["majoritySite"]: 30, result["minoritySite"]: 20}
             if not counts.items() <= sent.items() or counts != sent and not may_be_aged:
                 yield f"wrong traffic: {call}"
-            site = max(counts.keys() & state["sites"], key=counts.get, default=state["site"])
-            expected_plans.append([] if site == state["site"] else [{"name": result["mailbox"], "site": site}])
+            for observation in result["states"]:
+                site = max(counts.keys() & observation["sites"], key=counts.get, default=state["site"])
+                expected_plans.append([] if site == state["site"] else [{"name": result["mailbox"], "site": site}])
         if result["plan"] not in expected_plans:
             yield f"wrong plan: {call}"
 

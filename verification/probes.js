@@ -258,7 +258,7 @@ function probePlans(round, planAtMs = 0) {
   const observeState = () => {
     const { site, traffic } = round.describeMailbox(mailbox);
     const nodes = round.retry('listNodes', () => listNodes(CALL_OPTIONS));
-    const sites = nodes.filter(({ state }) => state === 'up' || state === 'down').map((node) => node.site);
+    const sites = nodes.filter(({ state }) => state === 'up').map((node) => node.site);
     return { site, traffic, sites };
   };
   const before = observeState();

@@ -2,7 +2,9 @@ import { assertEqual, assertThrows, readRecorded, recorder, waitUntil } from './
 
 const sum = defineGroup('sum', {
   createBriefcase: () => ({ total: 0 }),
-  onMessage: ({ body }, ctx) => void (ctx.briefcase.total += body),
+  onMessage({ body }, ctx) {
+    ctx.briefcase.total += body;
+  },
   onDetach: (ctx) => ctx.send(ctx.params.destination, ctx.briefcase.total),
 });
 const relay = defineGroup('relay', { onMessage: ({ body }, ctx) => ctx.send(ctx.params.destination, body) });

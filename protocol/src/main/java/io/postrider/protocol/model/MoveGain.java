@@ -30,7 +30,7 @@ public record MoveGain(String mailbox, String site, long siteCount, long localCo
             }
         }
         long difference = busiest.messageCount() - localCount;
-        return difference > 0 && difference >= minGain * (busiest.messageCount() + localCount)
+        return difference > 0 && (double) difference / (busiest.messageCount() + localCount) >= minGain
                 ? new MoveGain(mailbox, busiest.site(), busiest.messageCount(), localCount)
                 : null;
     }
