@@ -1,6 +1,7 @@
 package io.postrider.script.remote;
 
 import io.postrider.protocol.model.Limits;
+import io.postrider.script.resource.ClassArchive;
 import io.postrider.script.v8.WorkerMain;
 import io.postrider.script.v8.WorkerOptions;
 import io.postrider.script.v8.WorkerProtocol;
@@ -109,6 +110,7 @@ final class WorkerProcess {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(JVM_OPTIONS);
+        command.addAll(ClassArchive.listJvmOptions());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), WorkerMain.class.getName()));
         // The build puts the library beside this module's classes or jar.
         Path libraryDirectory = locateClasses(WorkerMain.class).resolveSibling("native");

@@ -1,5 +1,6 @@
 package io.postrider.server.process;
 
+import io.postrider.script.resource.ClassArchive;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ public final class NodeLauncher {
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX" + logLabel,
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
+        command.addAll(ClassArchive.listJvmOptions());
         Stream<String> inherited = Arrays.stream(
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
                 .filter(option -> !option.isEmpty());
