@@ -29,6 +29,7 @@ for (const [statements, expression, expected] of [
   [`import { phases, isIdle } from './phases.js'; const steps = [phases.IDLE]`, 'isIdle(steps[0])', true],
   [`import * as all from './barrel.js'`, 'all.even.isEven(4) && all.isIdle(all.phases.IDLE) && new all.Sized().size', 3],
   [`import * as odd from './odd.js'; const helpers = { odd }`, 'helpers.odd.isOdd(3)', true],
+  [`import limits from './limits.json'`, 'limits.max', 85],
   [`import { getCount } from './config.js'`, 'getCount()', 1],
   [`import { mean } from '@lab/esm'; const local = mean([1, 3])`, 'mean([local, 4])', 3],
   [`import toKelvin from '@lab/esm/units/kelvin'`, 'toKelvin(1)', 274],

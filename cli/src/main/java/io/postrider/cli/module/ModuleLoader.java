@@ -1,6 +1,7 @@
 package io.postrider.cli.module;
 
 import com.google.javascript.jscomp.parsing.parser.trees.DynamicImportTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ImportDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import io.postrider.cli.io.TextFiles;
 import io.postrider.script.definition.ScopeAnalysis;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.PolyglotException;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * {@code defineGroup} reads. One thread uses it.
  */
 public final class ModuleLoader {
+    private static final Pattern QUOTED_REGISTRATION =
+            Pattern.compile("(?m)^(.*?__postriderRegister\\(.*?}\\);)(.*\n)( *)");
+
     private final Map<Path, ModuleFile> files = new HashMap<>();
     private final Map<Path, Value> commonJsModules = new HashMap<>();
     private final SequencedMap<Path, LoadedModule> loadedModules = new LinkedHashMap<>();
@@ -119,6 +124,17 @@ public final class ModuleLoader {
                         .filter(statement -> isMatch.test(statement.value))
                         .map(statement -> file.getDisplayName() + ":" + (statement.location.start.line + 1)))
                 .toList();
+    }
+
+    /** Removes the registration from a syntax error's quotation of a first line, and from its caret line. */
+    public static String removeRegistration(String message) {
+        return QUOTED_REGISTRATION
+                .matcher(message)
+                .replaceFirst(match -> "$2"
+                        + " "
+                                .repeat(Math.max(
+                                        0,
+                                        match.group(3).length() - match.group(1).length())));
     }
 
     /** Returns the text to evaluate for an imported file. */
@@ -223,6 +239,14 @@ public final class ModuleLoader {
                     && !target.equals(
                             file.getDirectory().resolve(dependency.specifier()).normalize())) {
                 editor.replaceRange(dependency.literal(), SourceEditor.quoteString(target.toString()));
+            }
+            if (dependency.tree() instanceof ImportDeclarationTree
+                    && String.valueOf(target).endsWith(".json")
+                    && !file.text
+                            .substring(dependency.literal().end.offset)
+                            .stripLeading()
+                            .startsWith("with")) {
+                editor.insertText(dependency.literal().end.offset, " with {type:'json'}");
             }
         }
         return editor.getText();

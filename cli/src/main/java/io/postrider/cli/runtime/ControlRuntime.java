@@ -121,7 +121,7 @@ public final class ControlRuntime implements AutoCloseable {
         Value thrown = exception.getGuestObject();
         String text = thrown == null ? String.valueOf(exception.getMessage()) : formatValues("formatUncaught", thrown);
         if (exception.isSyntaxError() || text.contains("\n    at ")) {
-            return text.strip();
+            return ModuleLoader.removeRegistration(text).strip();
         }
         for (PolyglotException.StackFrame frame : exception.getPolyglotStackTrace()) {
             SourceSection location = frame.getSourceLocation();

@@ -55,6 +55,12 @@ class RunCommandTest {
     }
 
     @Test
+    void syntaxErrorQuotesOnlyTheUsersText() throws IOException {
+        assertThat(runCommand("run", writeFile("twice.js", "let a; let a;")).requireFailure())
+                .contains("\nlet a; let a;\n           ^");
+    }
+
+    @Test
     void unsettledTopLevelAwaitFails() throws IOException {
         assertThat(runCommand("run", writeFile("pending.js", "await new Promise(() => {});"))
                         .requireFailure())
