@@ -118,7 +118,7 @@ final class PolyglotEncoder {
         checkLimits(depth, length);
         for (long index = 0; index < length; index++) {
             Value element = array.getArrayElement(index);
-            if (element.equals(undefined)
+            if (element.isNull()
                     && !conversion.invokeMember("hasElement", array, index).asBoolean()) {
                 writer.getOutput().writeByte(ValueTag.HOLE);
             } else {
