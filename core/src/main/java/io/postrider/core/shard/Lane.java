@@ -59,6 +59,7 @@ final class Lane {
     private long batchStartNs;
     private boolean hasNewGroups;
     private boolean running;
+    private boolean paused;
     private boolean fastBatch;
     // The time that the last two batches spent on their way to the worker and back.
     private long handOffMs;
@@ -81,7 +82,12 @@ final class Lane {
     void enqueue(Group group, Priority priority) {
         if (group.queuedLaneIndex != index && group.runningLaneIndex == Group.NONE) {
             group.queuedLaneIndex = index;
-            getQueue(priority).add(group);
+            if (group.proposedFailureCount > 0 && !LanePolicy.isPreemptive(index)) {
+                // Behind many failing groups, none would reach its last attempt and report the fault.
+                getQueue(Priority.DEFERRED).addFirst(group);
+            } else {
+                getQueue(priority).add(group);
+            }
             if (!hasNewGroups) {
                 hasNewGroups = true;
                 leadership.counters.stages.startWait(
@@ -115,8 +121,21 @@ final class Lane {
         }
     }
 
+    int getQueuedCount() {
+        return queues.stream().mapToInt(ArrayDeque::size).sum();
+    }
+
+    /** Submits no batch for {@code durationMs}. */
+    void pause(long durationMs) {
+        paused = true;
+        leadership.schedule(durationMs, () -> {
+            paused = false;
+            submitBatch();
+        });
+    }
+
     void submitBatch() {
-        if (running) {
+        if (running || paused) {
             return;
         }
         batchStartNs = leadership.context.loop().getNanoTime();

@@ -17,6 +17,10 @@ final class LanePolicy {
     private static final int FAULT_LANE = 5;
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
+    private static final int MAX_UNPACED_GROUP_COUNT = 32;
+    private static final long MAX_FAULT_PAUSE_MS = 8000;
+    /** Lets the failed attempt commit, so that the same group is next. */
+    private static final long RETRY_PAUSE_MS = 50;
 
     private final CodeIncidents slowRuns;
     private final CodeIncidents preemptions;
@@ -70,10 +74,24 @@ final class LanePolicy {
         }
     }
 
+    /** With many faulty groups, the fault lane pauses after each, because it would otherwise occupy a core for hours. */
     void recordFailure(Group group, Lane lane) {
-        if (!isPreemptive(lane.index) && lane.batch.runTimeMs >= group.definition.timeoutMs()) {
-            timeouts.addIncident(group.definition.codeHash());
+        WorkBatch batch = lane.batch;
+        if (isPreemptive(lane.index)
+                || (batch.runTimeMs < group.definition.timeoutMs() && batch.destructiveCodeHashes.isEmpty())) {
+            return;
         }
+        timeouts.addIncident(group.definition.codeHash());
+        if (lane.index == FAULT_LANE && isCrowded(lane)) {
+            lane.pause(
+                    group.proposedFailureCount % Group.MAX_ATTEMPTS == 0
+                            ? Math.min(MAX_FAULT_PAUSE_MS, 8L * group.definition.timeoutMs())
+                            : RETRY_PAUSE_MS);
+        }
+    }
+
+    private static boolean isCrowded(Lane lane) {
+        return lane.getQueuedCount() + lane.batch.getTaskCount() > MAX_UNPACED_GROUP_COUNT;
     }
 
     /** Returns {@code laneIndex}, unless the history of the group's code requires a more isolated lane. */
@@ -100,7 +118,12 @@ final class LanePolicy {
     /** A first preemption may be an accident, and a long-run lane has to start a process, so the run gets a second try. */
     int selectLaneAfterPreemption(Group group, Lane lane) {
         String codeHash = group.definition.codeHash();
-        preemptions.addIncident(codeHash);
+        if (lane.index != SLOW_LANE || slowRuns.isMarked(codeHash)) {
+            preemptions.addIncident(codeHash);
+        }
+        if (lane.index == SUSPECT_LANE && isCrowded(lane)) {
+            lane.pause(2 * lane.batch.runTimeMs);
+        }
         boolean getsSecondTry =
                 lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
         return adjustLane(

@@ -20,14 +20,14 @@ final class ProcessPool {
 
     synchronized WorkerProcess getOrStartShared() {
         if (sharedProcess == null || !sharedProcess.isUsable()) {
-            sharedProcess = acquireDedicated();
+            sharedProcess = startProcess(false);
         }
         return sharedProcess;
     }
 
     synchronized WorkerProcess acquireDedicated() {
         idleProcesses.removeIf(process -> !process.isUsable());
-        return idleProcesses.isEmpty() ? startProcess() : idleProcesses.pop();
+        return idleProcesses.isEmpty() ? startProcess(true) : idleProcesses.pop();
     }
 
     synchronized void releaseDedicated(WorkerProcess process) {
@@ -39,8 +39,8 @@ final class ProcessPool {
         processes.forEach(WorkerProcess::kill);
     }
 
-    private WorkerProcess startProcess() {
-        WorkerProcess process = new WorkerProcess(limits, this::replaceProcess);
+    private WorkerProcess startProcess(boolean hasLowPriority) {
+        WorkerProcess process = new WorkerProcess(limits, hasLowPriority, this::replaceProcess);
         processes.removeIf(earlier -> !earlier.isUsable());
         processes.add(process);
         if (isClosed) {
@@ -55,7 +55,7 @@ final class ProcessPool {
             stuck.kill();
             return;
         }
-        WorkerProcess successor = acquireDedicated();
+        WorkerProcess successor = startProcess(false);
         var _ = successor.socketPath.whenComplete((_, _) -> adoptSuccessor(stuck, successor));
     }
 
@@ -63,7 +63,7 @@ final class ProcessPool {
         if (sharedProcess == stuck) {
             sharedProcess = successor;
         } else {
-            releaseDedicated(successor);
+            successor.kill();
         }
         stuck.kill();
     }

@@ -8,6 +8,7 @@ import io.postrider.script.v8.WorkerProtocol;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URISyntaxException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,12 +16,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One child JVM that runs {@link WorkerMain}. A thread of its own starts and observes it, so no method blocks. */
 final class WorkerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcess.class);
+    private static final String DIRECTORY_PREFIX = "postrider-worker-";
+    private static final Pattern DIRECTORY_NAME = Pattern.compile(DIRECTORY_PREFIX + "(\\d{1,9})-\\d+");
     private static final long NODE_HEAP_MIB = Runtime.getRuntime().maxMemory() >> 20;
 
     /** The JVM does little work, so these favor its start-up time and footprint, and stop its periodic threads. */
@@ -33,6 +38,8 @@ final class WorkerProcess {
             "-XX:CICompilerCount=1",
             "-XX:CompileThresholdScaling=5",
             "-XX:-UsePerfData",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:AsyncDeflationInterval=0",
             "-Xlog:disable",
             "-XX:+SuppressFatalErrorMessage",
             "-XX:-CreateCoredumpOnCrash",
@@ -48,10 +55,10 @@ final class WorkerProcess {
     private volatile boolean isKilled;
 
     /** {@code onStuck} is told on another thread if the process asks to be replaced. */
-    WorkerProcess(Limits limits, Consumer<WorkerProcess> onStuck) {
+    WorkerProcess(Limits limits, boolean hasLowPriority, Consumer<WorkerProcess> onStuck) {
         Thread.ofPlatform().name("worker-monitor").daemon().start(() -> {
             try {
-                runProcess(limits, onStuck);
+                runProcess(limits, hasLowPriority, onStuck);
             } catch (IOException | InterruptedException | URISyntaxException exception) {
                 isUsable = false;
                 LOGGER.error("Cannot start the handler worker: {}", exception.getMessage());
@@ -75,13 +82,16 @@ final class WorkerProcess {
         var _ = process.thenAccept(started -> started.toHandle().destroyForcibly());
     }
 
-    private void runProcess(Limits limits, Consumer<WorkerProcess> onStuck)
+    private void runProcess(Limits limits, boolean hasLowPriority, Consumer<WorkerProcess> onStuck)
             throws IOException, InterruptedException, URISyntaxException {
         // Only this user can enter the directory.
-        Path socket = Files.createTempDirectory("postrider-worker-").resolve("socket");
+        Path socket = Files.createTempDirectory(
+                        DIRECTORY_PREFIX + ProcessHandle.current().pid() + "-")
+                .resolve("socket");
         try {
-            Process child = startProcess(socket, limits);
+            Process child = startProcess(socket, limits, hasLowPriority);
             process.complete(child);
+            deleteStaleDirectories();
             try (BufferedReader lines = child.inputReader()) {
                 for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                     if (line.equals(WorkerProtocol.READY_LINE)) {
@@ -106,7 +116,8 @@ final class WorkerProcess {
         }
     }
 
-    private static Process startProcess(Path socket, Limits limits) throws IOException, URISyntaxException {
+    private static Process startProcess(Path socket, Limits limits, boolean hasLowPriority)
+            throws IOException, URISyntaxException {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(JVM_OPTIONS);
@@ -121,11 +132,32 @@ final class WorkerProcess {
                         Math.clamp(NODE_HEAP_MIB, 768, Integer.MAX_VALUE),
                         limits)
                 .formatArguments());
+        if (hasLowPriority) {
+            command.addAll(0, List.of("nice", "-n", "5"));
+        }
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().keySet().removeAll(Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
         // A mailbox must see the same dates on every machine.
         builder.environment().put("TZ", "UTC");
         return builder.start();
+    }
+
+    /** A directory remains if a node and its worker are killed together. */
+    private static void deleteStaleDirectories() {
+        try (DirectoryStream<Path> directories =
+                Files.newDirectoryStream(Path.of(System.getProperty("java.io.tmpdir")), DIRECTORY_PREFIX + "*")) {
+            for (Path directory : directories) {
+                Matcher name = DIRECTORY_NAME.matcher(directory.getFileName().toString());
+                if (name.matches()
+                        && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()
+                        && !Files.isSymbolicLink(directory)) {
+                    directory.resolve("socket").toFile().delete();
+                    directory.toFile().delete();
+                }
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot list the temporary directory: {}", exception.toString());
+        }
     }
 
     private static Path locateClasses(Class<?> type) throws URISyntaxException {

@@ -33,8 +33,8 @@ final class ControlBlock {
     enum Phase {
         /** Work that a preemption would only cause to be repeated, such as indexing a large briefcase. */
         RUNTIME(UNLIMITED, false),
-        DECODE(20, false),
-        HANDLER(20, true),
+        DECODE(15, false),
+        HANDLER(15, true),
         /** One commit may encode the changes of thousands of runs. */
         COMMIT(200, false),
         EVALUATE(UNLIMITED, true);

@@ -70,12 +70,13 @@ final class Isolate implements AutoCloseable {
                 return false;
             }
         });
+        // Without collector threads, a run that allocates is charged for its garbage and uses one core.
         // A sliced string in a briefcase would retain the whole string that it came from.
         V8RuntimeOptions.V8_FLAGS
                 .setAllowNativesSyntax(false)
                 .setMaxOldSpaceSize(options.maxHeapMib())
                 .setCustomFlags(
-                        "--js-immutable-arraybuffer --max-semi-space-size=8 --no-parallel-scavenge --no-string-slices");
+                        "--js-immutable-arraybuffer --max-semi-space-size=8 --initial-old-space-size=128 --single-threaded-gc --no-string-slices");
         if (!V8Host.getV8Instance().isLibraryLoaded()) {
             throw new IllegalStateException(
                     "cannot load V8", V8Host.getV8Instance().getLastException());

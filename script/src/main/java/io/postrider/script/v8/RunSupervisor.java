@@ -99,6 +99,7 @@ final class RunSupervisor {
         if (taken != null) {
             isolate.runtime.cancelTerminateExecution();
             stop = null;
+            control.setWord(ControlBlock.STEP, ControlBlock.Phase.RUNTIME.ordinal());
             observedStep = -1;
         }
         return taken;
@@ -123,8 +124,7 @@ final class RunSupervisor {
             reportProgress();
         }
         if (stop != null) {
-            long ignoredMs =
-                    isPreemptive && socket.isOpen() ? now.measureMutatorMs(stopTime) : now.measureCpuMs(stopTime);
+            long ignoredMs = socket.isOpen() ? now.measureMutatorMs(stopTime) : now.measureCpuMs(stopTime);
             if (ignoredMs > MAX_IGNORED_STOP_MS) {
                 abortSession(stop.reason);
             }

@@ -99,6 +99,10 @@ final class Session extends Thread {
             return isolate.resumeBatch(Item.EVICTED, "");
         }
         isolate.control.setWord(ControlBlock.COMPLETED_COUNT, stop.completedCount());
+        if (stop.result() == Item.FAILED) {
+            // The run may have left a large heap of garbage, which an idle isolate would keep.
+            isolate.runtime.lowMemoryNotification();
+        }
         return isolate.resumeBatch(stop.result(), stop.reason());
     }
 
