@@ -16,6 +16,9 @@ public final class Channel {
     /** The last sequence number, except while the mailbox has selected this channel and holds that number. */
     long unselectedSequence;
 
+    /** Likewise, the number of its predicted messages. Not replicated. */
+    int unselectedPredictedCount;
+
     // The sequence numbers at the last two sweeps give idleness and traffic at no cost per message.
     private long sweptSequence;
     private long earlierSweptSequence;

@@ -107,7 +107,7 @@ public final class Group extends GroupExecution {
 
     /** Returns whether the leader has an event or lifecycle handler to run, or a commit to obtain. */
     public boolean hasWork() {
-        observedNextOffset = mailbox.inbox.getNextOffset();
+        observedNextOffset = mailbox.inbox.getPredictedOffset();
         return hasObservedWork();
     }
 
@@ -122,7 +122,7 @@ public final class Group extends GroupExecution {
 
     /** Returns an offset below which the leader has run, or is running, every event. */
     public long getStartedOffset() {
-        return runningLaneIndex == NONE ? executedOffset : Math.min(executedOffset + 1, mailbox.inbox.getNextOffset());
+        return Math.min(executedOffset + (runningLaneIndex == NONE ? 0 : 1), mailbox.inbox.getNextOffset());
     }
 
     public void changeBriefcase(BriefcaseChange change) {
@@ -258,5 +258,6 @@ public final class Group extends GroupExecution {
                 : Math.min(
                         detachOffset,
                         replacements.isEmpty() ? NEVER : replacements.getFirst().offset());
+        mailbox.updatePendingStop();
     }
 }

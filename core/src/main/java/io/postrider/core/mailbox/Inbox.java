@@ -8,7 +8,11 @@ import io.postrider.protocol.model.Handler;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** The retained events of a mailbox: a ring of {@link MessageStore} references, indexed by offset. */
+/**
+ * The retained events of a mailbox: a ring of {@link MessageStore} references, indexed by offset.
+ *
+ * <p>On the leader, predicted messages follow the last event. They are proposed but not accepted, and only handlers read them.
+ */
 public class Inbox {
     private static final long[] EMPTY = new long[1];
     private static final int MIN_CAPACITY = 8;
@@ -24,6 +28,8 @@ public class Inbox {
     private long firstOffset;
     private long nextOffset;
     private long byteCount;
+    private int predictedCount;
+    private int predictedBytes;
     private long compactedOffset;
 
     Inbox(MessageStore store) {
@@ -46,6 +52,20 @@ public class Inbox {
         return byteCount;
     }
 
+    /** Returns the offset after the last event or predicted message. */
+    public long getPredictedOffset() {
+        return nextOffset + predictedCount;
+    }
+
+    /** Returns the size of the events and predicted messages. */
+    public long getPredictedByteCount() {
+        return byteCount + predictedBytes;
+    }
+
+    public boolean hasPredictions() {
+        return predictedCount > 0;
+    }
+
     public long getReference(long offset) {
         return ring[getIndex(offset)];
     }
@@ -60,11 +80,32 @@ public class Inbox {
     }
 
     int prefetchRecord(long offset) {
-        return offset >= firstOffset && offset < nextOffset ? store.prefetchRecord(getReference(offset)) : 0;
+        return offset >= firstOffset && offset < getPredictedOffset() ? store.prefetchRecord(getReference(offset)) : 0;
     }
 
     public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
         addReference(store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength));
+    }
+
+    void addPrediction(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+        long reference = store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength);
+        putLastReference(reference);
+        predictedCount++;
+        predictedBytes += store.getLength(reference);
+    }
+
+    /** Makes the first predicted message an event. */
+    void confirmPrediction() {
+        int length = store.getLength(getReference(nextOffset++));
+        byteCount += length;
+        predictedBytes -= length;
+        predictedCount--;
+    }
+
+    public void discardPredictions() {
+        for (; predictedCount > 0; predictedCount--) {
+            predictedBytes -= store.release(getReference(getPredictedOffset() - 1));
+        }
     }
 
     public void addEvent(Event event) {
@@ -200,7 +241,7 @@ public class Inbox {
     /** Frees the capacity that an earlier backlog left. */
     public void trim() {
         compactedOffset = firstOffset;
-        int size = (int) (nextOffset - firstOffset);
+        int size = (int) (getPredictedOffset() - firstOffset);
         if (ring.length > 8 * Math.max(size, MIN_CAPACITY)) {
             resizeReferences(Integer.highestOneBit(Math.max(size, MIN_CAPACITY)) * 2);
         }
@@ -224,16 +265,24 @@ public class Inbox {
     }
 
     private void addReference(long reference) {
-        if (nextOffset - firstOffset > indexMask || indexMask == 0) {
+        if (hasPredictions()) {
+            discardPredictions();
+        }
+        putLastReference(reference);
+        nextOffset++;
+        byteCount += store.getLength(reference);
+    }
+
+    private void putLastReference(long reference) {
+        if (getPredictedOffset() - firstOffset > indexMask || indexMask == 0) {
             resizeReferences(Math.max(MIN_CAPACITY, ring.length * 2));
         }
-        ring[getIndex(nextOffset++)] = reference;
-        byteCount += store.getLength(reference);
+        ring[getIndex(getPredictedOffset())] = reference;
     }
 
     private void resizeReferences(int capacity) {
         long[] resized = new long[capacity];
-        for (long offset = firstOffset; offset < nextOffset; offset++) {
+        for (long offset = firstOffset; offset < getPredictedOffset(); offset++) {
             resized[(int) offset & (capacity - 1)] = getReference(offset);
         }
         ring = resized;

@@ -93,11 +93,11 @@ public final class Mailbox extends MailboxHotFields {
     }
 
     public void addGroup(Group group) {
-        groups = ImmutableLists.append(List.of(groups), group).toArray(NO_GROUPS);
+        setGroups(ImmutableLists.append(List.of(groups), group).toArray(NO_GROUPS));
     }
 
     public void removeGroup(Group group) {
-        groups = ImmutableLists.remove(List.of(groups), group).toArray(NO_GROUPS);
+        setGroups(ImmutableLists.remove(List.of(groups), group).toArray(NO_GROUPS));
     }
 
     /** Returns whether an event of this kind, added now, would run a handler. */

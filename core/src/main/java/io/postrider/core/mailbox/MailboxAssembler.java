@@ -73,7 +73,7 @@ public final class MailboxAssembler {
         mailbox.moves = List.copyOf(header.moves());
         Group[] groups = new Group[header.groups().size()];
         Arrays.setAll(groups, index -> restoreGroup(mailbox, header.groups().get(index)));
-        mailbox.groups = groups;
+        mailbox.setGroups(groups);
     }
 
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {

@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.SenderIdentity;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ public abstract class MailboxHotFields extends Inbox {
     public boolean deleting;
     public @Nullable Diagnostics diagnostics;
 
+    /** Whether a group has yet to commit an attach, replace or detach handler. */
+    private boolean hasPendingStop;
+
+    /** The leader predicts no message until it has applied this many entries of its term. Not replicated. */
+    public long predictionBarrier;
+
     /** Whether the leader's scheduler knows of new events. Not replicated. */
     public boolean scheduled;
     /** Whether an operation on the leader waits for a change. Not replicated. */
@@ -35,6 +42,7 @@ public abstract class MailboxHotFields extends Inbox {
     private @Nullable Channel selectedChannel;
     private int selectedChannelId;
     private long selectedSequence;
+    private int selectedPredictedCount;
     private String selectedOwner = "";
     private byte[] selectedSenderName = Slice.EMPTY.array();
 
@@ -62,13 +70,68 @@ public abstract class MailboxHotFields extends Inbox {
         return Objects.requireNonNull(selectedChannel).sender.identity();
     }
 
-    public final String getSelectedOwner() {
-        return selectedOwner;
+    /** {@code device} is the name of a device's token, or empty for other roles. */
+    public final boolean mayUseSelectedChannel(String device) {
+        return device.isEmpty() || device.equals(selectedOwner);
     }
 
     public final void acceptMessage(long timeMs, long sequence, byte[] body, int bodyOffset, int bodyLength) {
         addMessage(timeMs, sequence, selectedSenderName, body, bodyOffset, bodyLength);
         selectedSequence = sequence;
+    }
+
+    /** Returns the last sequence number of the selected channel once its predicted messages are accepted. */
+    public final long getPredictedSequence() {
+        return selectedSequence + selectedPredictedCount;
+    }
+
+    /** Returns the size of a record of the selected channel without its body. */
+    public final int getRecordOverheadBytes() {
+        return EventRecord.HEADER_BYTES + selectedSenderName.length;
+    }
+
+    /** Stores the selected channel's next message ahead of its acceptance. */
+    public final void predictMessage(long timeMs, byte[] body, int bodyOffset, int bodyLength) {
+        selectedPredictedCount++;
+        addPrediction(timeMs, getPredictedSequence(), selectedSenderName, body, bodyOffset, bodyLength);
+    }
+
+    /** Accepts the first predicted message, which must belong to the selected channel. */
+    public final void acceptPredictedMessage() {
+        confirmPrediction();
+        selectedPredictedCount--;
+        selectedSequence++;
+    }
+
+    @Override
+    public final void discardPredictions() {
+        if (hasPredictions()) {
+            super.discardPredictions();
+            selectedPredictedCount = 0;
+            channels.asList().forEach(channel -> channel.unselectedPredictedCount = 0);
+        }
+    }
+
+    final void setGroups(Group[] value) {
+        groups = value.length == 0 ? NO_GROUPS : value;
+        updatePendingStop();
+    }
+
+    /** Does not read the array, which would be a cache miss. */
+    public final boolean hasGroups() {
+        return groups != NO_GROUPS;
+    }
+
+    public final boolean hasPendingStop() {
+        return hasPendingStop;
+    }
+
+    /** Must follow each change of a group's stop offset. */
+    final void updatePendingStop() {
+        hasPendingStop = false;
+        for (Group group : groups) {
+            hasPendingStop |= group.getStopOffset() != Group.NEVER;
+        }
     }
 
     public final void putChannel(Channel channel) {
@@ -115,11 +178,13 @@ public abstract class MailboxHotFields extends Inbox {
     private void setSelectedChannel(@Nullable Channel channel) {
         if (selectedChannel != null) {
             selectedChannel.unselectedSequence = selectedSequence;
+            selectedChannel.unselectedPredictedCount = selectedPredictedCount;
         }
         selectedChannel = channel;
         if (channel != null) {
             selectedChannelId = channel.id;
             selectedSequence = channel.unselectedSequence;
+            selectedPredictedCount = channel.unselectedPredictedCount;
             selectedOwner = channel.sender.owner();
             selectedSenderName = channel.sender.encodedName();
         }

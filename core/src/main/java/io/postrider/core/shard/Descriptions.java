@@ -59,7 +59,8 @@ final class Descriptions {
     /** The backlog excludes events that have run and only await their deferred commit. */
     static MailboxDescription.Group describeGroup(Group group) {
         String state = group.error != null ? "suspended" : group.isDetaching() ? "detaching" : "active";
-        long backlog = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset()) - group.executedOffset;
+        long endOffset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
+        long backlog = Math.max(0, endOffset - group.executedOffset);
         return new MailboxDescription.Group(
                 group.getName(),
                 state,

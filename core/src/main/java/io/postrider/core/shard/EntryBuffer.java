@@ -13,11 +13,17 @@ import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the commands of a {@link Leadership} into log entries. */
+/**
+ * Collects the commands of a {@link Leadership} into log entries.
+ *
+ * <p>When an entry is due, handlers start on its messages. The entry waits up to one interval for them, so that it also
+ * carries their commits. Otherwise they run while it is replicated. See journal/predicted-messages.md.
+ */
 final class EntryBuffer {
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int COMMAND_BYTES = 48;
@@ -35,6 +41,15 @@ final class EntryBuffer {
     private long bufferedBytes;
     private long messageBytes;
     private boolean isUrgent;
+    private @Nullable MessagePredictor predictor;
+
+    /** The number of buffered commands that the predictor has seen. */
+    private int predictedCommandCount;
+
+    private boolean awaitsHandlers;
+    private long dueAtNs;
+    private long startedEntryCount;
+    private long appliedEntryCount;
 
     /** A log entry with the receivers of its commands' responses. */
     record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks, long proposedAtNs) {
@@ -49,8 +64,21 @@ final class EntryBuffer {
     EntryBuffer(Leadership leadership) {
         this.leadership = leadership;
         loop = leadership.context.loop();
-        flush = new DeferredTask(leadership, 0, this::flushProposals);
+        flush = new DeferredTask(leadership, 0, this::onEntryDue);
         pacer = new EntryPacer(loop.getNanoTime());
+    }
+
+    void setPredictor(MessagePredictor value) {
+        predictor = value;
+    }
+
+    /** Returns the number of this term's entries, including the buffered ones. */
+    long getStartedEntryCount() {
+        return startedEntryCount;
+    }
+
+    long getAppliedEntryCount() {
+        return appliedEntryCount;
     }
 
     long getBufferedBytes() {
@@ -72,13 +100,23 @@ final class EntryBuffer {
                 new Command.AppendRuns(runs, principal.role() == Role.DEVICE ? principal.getName() : ""),
                 runs.length(),
                 callback);
+        // Space for the prediction, so that encoding the entry does not grow its buffer.
+        proposalBytes.push(proposalBytes.popInt() + runs.length() / 16);
         messageBytes += runs.length();
         requestEntry(isBatchUrgent || pacer.justifiesEntry(messageBytes));
     }
 
     void onEntryApplied(long elapsedNs) {
+        appliedEntryCount++;
         pacer.onEntryApplied(elapsedNs);
         leadership.counters.stages.addSample(Stage.REPLICATION, elapsedNs);
+    }
+
+    /** The commits that are proposed in the current task still join the waiting entry. */
+    void onHandlersCompleted() {
+        if (awaitsHandlers) {
+            flush.request();
+        }
     }
 
     void defer(Command command, int maxCount) {
@@ -94,6 +132,7 @@ final class EntryBuffer {
     }
 
     private void addProposal(boolean isCheckpoint) {
+        startedEntryCount++;
         proposals.add(new Proposal(
                 new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint, 0), new ArrayList<>(), 0));
         proposalBytes.push(COMMAND_BYTES);
@@ -113,7 +152,7 @@ final class EntryBuffer {
         if (bufferedBytes >= MAX_ENTRY_BYTES) {
             flush.request();
         }
-        if (flush.isRequested() || isUrgent || (timer != null && !isCommandUrgent)) {
+        if (flush.isRequested() || awaitsHandlers || isUrgent || (timer != null && !isCommandUrgent)) {
             return;
         }
         isUrgent = isCommandUrgent;
@@ -134,12 +173,49 @@ final class EntryBuffer {
         }
     }
 
+    private void onEntryDue() {
+        if (awaitsHandlers) {
+            flushProposals();
+            return;
+        }
+        dueAtNs = loop.getNanoTime();
+        awaitsHandlers = predictMessages()
+                && bufferedBytes < MAX_ENTRY_BYTES
+                && Objects.requireNonNull(predictor).tryStartHandlers(pacer.getIntervalNs());
+        if (awaitsHandlers) {
+            cancelTimer();
+            timer = loop.schedule(pacer.getIntervalNs(), TimeUnit.NANOSECONDS, flush::request);
+        } else {
+            flushProposals();
+        }
+    }
+
+    /** Passes the new commands to the predictor, and returns whether it has predicted a message. */
+    private boolean predictMessages() {
+        boolean hasPrediction = false;
+        int precedingCount = 0;
+        for (Proposal proposal : proposals) {
+            List<Command> commands = proposal.entry().commands();
+            for (; predictedCommandCount < precedingCount + commands.size(); predictedCommandCount++) {
+                int index = predictedCommandCount - precedingCount;
+                Command predicted = Objects.requireNonNull(predictor).predictCommand(commands.get(index));
+                if (predicted != null) {
+                    commands.set(index, predicted);
+                    hasPrediction = true;
+                }
+            }
+            precedingCount += commands.size();
+        }
+        return hasPrediction;
+    }
+
     private void flushProposals() {
         if (proposals.isEmpty()) {
             return;
         }
+        predictMessages();
         long nowNs = loop.getNanoTime();
-        pacer.onEntryProposed(nowNs, messageBytes);
+        pacer.onEntryProposed(awaitsHandlers ? dueAtNs : nowNs, messageBytes);
         for (Stage stage : BATCHING_STAGES) {
             leadership.counters.stages.finishWait(stage, nowNs);
         }
@@ -156,6 +232,8 @@ final class EntryBuffer {
         bufferedBytes = 0;
         messageBytes = 0;
         isUrgent = false;
+        awaitsHandlers = false;
+        predictedCommandCount = 0;
         cancelTimer();
     }
 }

@@ -63,7 +63,7 @@ final class EntryPacer {
         durationNs += (Math.min(elapsedNs, MAX_DURATION_NS) - durationNs) / SMOOTHING_COUNT;
     }
 
-    private long getIntervalNs() {
+    long getIntervalNs() {
         return durationNs * INTERVAL_PERCENT / 100;
     }
 }

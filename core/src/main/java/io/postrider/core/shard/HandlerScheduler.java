@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
+    private static final int SMOOTHING_COUNT = 8;
 
     /** The messages after the next failing one would be copied to the worker in vain. */
     private static final int RUN_LIMIT_AFTER_SKIP = 256;
@@ -42,6 +44,7 @@ final class HandlerScheduler {
     private final Prefetcher prefetcher = new Prefetcher();
     private final DeferredTask dispatch;
     private final CommitTimer commitTimer;
+    private long meanSharedBatchNs;
     /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
     private List<Mailbox> changedMailboxes = new ArrayList<>();
 
@@ -61,6 +64,16 @@ final class HandlerScheduler {
             changedMailboxes.add(mailbox);
             dispatch.request();
         }
+    }
+
+    /** Starts a batch in the shared lane if it is idle and usually needs less than {@code maxDurationNs}, and returns whether it did. */
+    boolean tryStartBatch(long maxDurationNs) {
+        WorkBatch batch = lanes[LanePolicy.SHARED_LANE].batch;
+        if (batch.getTaskCount() > 0 || meanSharedBatchNs >= maxDurationNs) {
+            return false;
+        }
+        dispatchWork();
+        return batch.getTaskCount() > 0;
     }
 
     /** Makes the group commit the events below {@code offset} as soon as they have run. */
@@ -148,6 +161,11 @@ final class HandlerScheduler {
 
     private void completeBatch(Lane lane) {
         commitTimer.startBatch();
+        if (lane.index == LanePolicy.SHARED_LANE) {
+            long elapsedNs = TimeUnit.MILLISECONDS.toNanos(leadership.getMonotonicMs() - lane.batchStartMs);
+            meanSharedBatchNs += (elapsedNs - meanSharedBatchNs) / SMOOTHING_COUNT;
+            leadership.entries.onHandlersCompleted();
+        }
         WorkBatch batch = lane.batch;
         lanePolicy.recordBatch(lane);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardLeader implements ShardListener {
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
+    private final MessagePredictor predictor;
     private final TimerDriver timers;
     private final OutboxDriver outboxes;
     private final MoveDriver moves;
@@ -56,6 +57,8 @@ final class ShardLeader implements ShardListener {
         timers = new TimerDriver(leadership);
         scheduler = new HandlerScheduler(leadership, outboxes, timers);
 
+        predictor = new MessagePredictor(leadership, scheduler);
+        leadership.entries.setPredictor(predictor);
         cleanup = new CleanupDriver(leadership);
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
@@ -79,6 +82,7 @@ final class ShardLeader implements ShardListener {
             mailbox.scheduled = false;
             mailbox.watched = false;
             mailbox.changeTracker = null;
+            mailbox.discardPredictions();
             for (Group group : mailbox.groups) {
                 group.clearExecution();
             }
@@ -142,14 +146,22 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMessagesAccepted(Mailbox mailbox, int messageCount) {
         reporter.countMessages(mailbox, messageCount);
-        scheduler.schedule(mailbox);
+        if (predictor.isSuspended(mailbox)) {
+            scheduler.schedule(mailbox);
+        }
         if (mailbox.watched) {
             operations.wakeItems(mailbox.id);
         }
     }
 
     @Override
+    public void onPredictionFailed(Mailbox mailbox) {
+        predictor.onPredictionFailed(mailbox);
+    }
+
+    @Override
     public void onMailboxAdded(Mailbox mailbox) {
+        predictor.suspendPredictions(mailbox);
         for (Group group : mailbox.groups) {
             onGroupReset(group);
         }
@@ -182,6 +194,7 @@ final class ShardLeader implements ShardListener {
 
     @Override
     public void onMailboxRemoved(Mailbox mailbox) {
+        mailbox.discardPredictions();
         for (Group group : mailbox.groups) {
             onGroupRemoved(group);
         }

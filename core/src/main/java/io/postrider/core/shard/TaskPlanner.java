@@ -58,7 +58,7 @@ final class TaskPlanner {
             return null;
         }
         Inbox inbox = group.mailbox.inbox;
-        long endOffset = Math.min(group.getStopOffset(), inbox.getNextOffset());
+        long endOffset = Math.min(group.getStopOffset(), inbox.getPredictedOffset());
         boolean paused = growth.isPaused(group) && !mayBlockOutbox(group);
         if (paused) {
             growth.recordPause(group.mailbox);
@@ -160,9 +160,9 @@ final class TaskPlanner {
     /** Estimates the size of the range from the mean size of the retained events. */
     private boolean hasLargeUncommittedRange(Group group, long endOffset) {
         Inbox inbox = group.mailbox.inbox;
-        return inbox.getByteCount() >= commitBytes
-                && inbox.getByteCount() * (endOffset - group.proposedOffset)
-                        >= commitBytes * (inbox.getNextOffset() - inbox.getFirstOffset());
+        return inbox.getPredictedByteCount() >= commitBytes
+                && inbox.getPredictedByteCount() * (endOffset - group.proposedOffset)
+                        >= commitBytes * (inbox.getPredictedOffset() - inbox.getFirstOffset());
     }
 
     private void copyMessages(Mailbox mailbox, long firstOffset, int maxCount) {

@@ -1,7 +1,9 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.SenderIdentity;
@@ -13,23 +15,40 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts each message that has its channel's next sequence number. This decision keeps promises P1 and P2. */
+/**
+ * Accepts each message that has its channel's next sequence number. This decision keeps promises P1 and P2.
+ *
+ * <p>Commits of runs on predicted messages follow those messages in the log. If the decision differs from the prediction,
+ * the groups get new versions, so that no replica applies such a commit.
+ */
 final class AppendApplier {
     private static final DataResponse.Appended ALL_ACCEPTED = new DataResponse.Appended(List.of());
 
     private static final int PREFETCH_BYTES = 64 << 10;
+    private static final long NOT_PREDICTED = -1;
 
     private final ShardState state;
+    private final GroupLifecycle groups;
     private final Prefetcher prefetcher = new Prefetcher();
     private final int[] runPositions = new int[Prefetcher.BATCH_SIZE];
     private final long[] mailboxIds = new long[Prefetcher.BATCH_SIZE];
 
-    AppendApplier(ShardState state) {
+    // The prediction for the current run.
+    private long predictedOffset;
+    private long predictedTimeMs;
+
+    AppendApplier(ShardState state, GroupLifecycle groups) {
+        this.groups = groups;
         this.state = state;
     }
 
     /** Applies runs whose layout the leader has validated. */
-    DataResponse.Appended apply(Slice runs, String device) {
+    DataResponse.Appended apply(Command.AppendRuns command) {
+        Slice runs = command.runs();
+        String device = command.device();
+        Command.Prediction prediction = command.prediction();
+        ByteReader firstOffsets = prediction == null ? null : new ByteReader(prediction.firstOffsets());
+        predictedTimeMs = prediction == null ? 0 : prediction.timeMs();
         byte[] array = runs.array();
         int end = runs.offset() + runs.length();
         List<RunRefusal> refusals = null;
@@ -48,6 +67,7 @@ final class AppendApplier {
             state.findMailboxes(mailboxIds, count, mailboxes);
             prefetcher.prefetchForAppend(mailboxes, count);
             for (int index = 0; index < count; index++) {
+                predictedOffset = firstOffsets == null ? NOT_PREDICTED : firstOffsets.readVarLong() - 1;
                 RunRefusal refusal =
                         applyRun(state.prepareUpdate(mailboxes[index]), array, runPositions[index], runIndex++, device);
                 if (refusal != null) {
@@ -68,22 +88,38 @@ final class AppendApplier {
                     : new RunRefusal(runIndex, Reason.NOT_HERE, 0, state.findHint(mailboxId));
         }
         int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
-        if (!mailbox.selectChannel(channelId) || !(device.isEmpty() || device.equals(mailbox.getSelectedOwner()))) {
+        if (!mailbox.selectChannel(channelId) || !mailbox.mayUseSelectedChannel(device)) {
+            checkPrediction(mailbox, false);
             return new RunRefusal(runIndex, Reason.UNKNOWN_CHANNEL, 0, null);
         }
         long previousSequence = mailbox.getSelectedSequence();
-        Reason reason = acceptMessages(mailbox, array, position);
+        boolean startsAsPredicted = predictedOffset == mailbox.inbox.getNextOffset()
+                && LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE) == previousSequence + 1
+                && !mailbox.hasPendingStop();
+        Reason reason = acceptMessages(mailbox, array, position, startsAsPredicted);
         if (mailbox.getSelectedSequence() != previousSequence) {
             mailbox.recordChannelChange(channelId);
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
+        checkPrediction(mailbox, startsAsPredicted && reason == null);
         if (reason == null && LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE) <= previousSequence) {
             return new RunRefusal(runIndex, Reason.REPEATED, previousSequence, null);
         }
         return reason == null ? null : new RunRefusal(runIndex, reason, mailbox.getSelectedSequence(), null);
     }
 
-    private @Nullable Reason acceptMessages(Mailbox mailbox, byte[] array, int runPosition) {
+    private void checkPrediction(Mailbox mailbox, boolean isCorrect) {
+        if (predictedOffset != NOT_PREDICTED && !isCorrect) {
+            state.listener.onPredictionFailed(mailbox);
+            for (Group group : mailbox.groups) {
+                groups.invalidateRuns(group);
+            }
+            state.listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    private @Nullable Reason acceptMessages(Mailbox mailbox, byte[] array, int runPosition, boolean isPredicted) {
+        long timeMs = isPredicted ? predictedTimeMs : state.timeMs;
         long sequence = LittleEndian.getLong(array, runPosition + MessageRun.FIRST_SEQUENCE);
         if (sequence > mailbox.getSelectedSequence() + 1) {
             return Reason.SEQUENCE_GAP;
@@ -102,7 +138,11 @@ final class AppendApplier {
                     state.listener.onMessagesRefused(mailbox);
                     return Reason.BACKLOG_FULL;
                 }
-                mailbox.acceptMessage(state.timeMs, sequence, array, position, length);
+                if (isPredicted && mailbox.inbox.hasPredictions()) {
+                    mailbox.acceptPredictedMessage();
+                } else {
+                    mailbox.acceptMessage(timeMs, sequence, array, position, length);
+                }
             }
             position += length;
         }

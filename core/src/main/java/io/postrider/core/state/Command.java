@@ -35,13 +35,30 @@ public sealed interface Command {
     @Tag(1)
     record TakeOwnership(NodeInfo node, Limits limits, boolean isRestarted) implements Command {}
 
-    /** {@code device} is the name of the sending device's token, which must own the channels, or empty for other roles. */
+    /**
+     * Offers messages to their mailboxes.
+     *
+     * @param device the name of the sending device's token, which must own the channels, or empty for other roles
+     * @param prediction null if no handler has seen any of the messages
+     */
     @Tag(2)
-    record AppendRuns(Slice runs, String device) implements Command {
+    record AppendRuns(Slice runs, String device, @Nullable Prediction prediction) implements Command {
+        public AppendRuns(Slice runs, String device) {
+            this(runs, device, null);
+        }
+
         public AppendRuns(Slice runs) {
             this(runs, "");
         }
     }
+
+    /**
+     * What the leader's handlers were told about messages before their acceptance.
+     *
+     * @param timeMs the time of acceptance of the predicted runs
+     * @param firstOffsets for each run a varint: the offset of its first message plus 1, or 0 if it is not predicted
+     */
+    record Prediction(long timeMs, Slice firstOffsets) {}
 
     @Tag(3)
     record InstallMailboxes(DataRequest.Install request) implements Command {}

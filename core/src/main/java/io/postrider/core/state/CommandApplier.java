@@ -22,8 +22,8 @@ public final class CommandApplier {
 
     public CommandApplier(ShardState state) {
         this.state = state;
-        appends = new AppendApplier(state);
         groups = new GroupLifecycle(state);
+        appends = new AppendApplier(state, groups);
         commits = new CommitApplier(state, groups);
         outboxes = new OutboxApplier(state);
         moves = new MoveApplier(state);
@@ -63,7 +63,7 @@ public final class CommandApplier {
     private Response applyCommand(Command command) {
         switch (command) {
             case Command.AppendRuns append -> {
-                return appends.apply(append.runs(), append.device());
+                return appends.apply(append);
             }
             case Command.ApplyOperation operation -> {
                 return operations.apply(operation.group());

@@ -233,6 +233,11 @@ final class GroupLifecycle {
     private void restartGroup(Group group) {
         group.error = null;
         group.failureCount = 0;
+        invalidateRuns(group);
+    }
+
+    /** Keeps all uncommitted runs of the group from committing. */
+    void invalidateRuns(Group group) {
         group.version += RESET_VERSION_STEP;
         state.listener.onGroupReset(group);
     }

@@ -11,6 +11,9 @@ public interface ShardListener {
 
     default void onMessagesAccepted(Mailbox mailbox, int messageCount) {}
 
+    /** A run of messages was not accepted as predicted. The resets of the mailbox's groups follow. */
+    default void onPredictionFailed(Mailbox mailbox) {}
+
     /** The mailbox was created here or arrived. */
     default void onMailboxAdded(Mailbox mailbox) {}
 

@@ -97,7 +97,7 @@ public final class ShardState {
     }
 
     /** Looks up the first {@code count} of {@code mailboxIds}, faster than one at a time. */
-    void findMailboxes(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
+    public void findMailboxes(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
         mailboxes.getAll(mailboxIds, count, results);
         if (openSnapshot != null) {
             openSnapshot.prefetchUncaptured(results, count);

@@ -16,7 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** P2: a mailbox accepts each sender's messages once, in order and without gaps, and handlers see what it accepted. */
+/** P2: a mailbox accepts each sender's messages once, in order and without gaps, and committed runs saw what it accepted. */
 final class OrderChecker extends Checker {
     private final Map<NamedChannel, SentMessage> lastNamedMessages = new HashMap<>();
     private final Map<OutboxRoute, ArrayDeque<SentMessage>> undeliveredSends = new HashMap<>();
@@ -78,17 +78,14 @@ final class OrderChecker extends Checker {
                         + expectedSequence);
     }
 
+    /** A run on a predicted message precedes the acceptance, and must not commit unless that matches. */
     @Override
-    void onRunExecuted(Run run) {
+    public void onRunCommitted(GroupHistory group, Run run) {
         ReceivedMessage seen = run.getInvocation().message();
         if (seen != null) {
             SentMessage message = history.identifyMessage(seen.body());
             require(message.isAcceptedAs(seen), () -> run + " saw " + seen + ", which is not the record of " + message);
         }
-    }
-
-    @Override
-    public void onRunCommitted(GroupHistory group, Run run) {
         for (Effect effect : run.getEffects()) {
             if (effect instanceof Effect.Send send) {
                 getQueue(group.mailbox, send.mailbox()).add(history.identifyMessage(send.body()));

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants bugs in copies of the production sources, and shows that the checker of each promise alone finds one. */
 class PlantedBugTest {
@@ -25,6 +27,12 @@ class PlantedBugTest {
                     "core.shard.Leadership",
                     "this.counters = counters;",
                     "this.counters = counters; counters.earlierCommits.forEach(entry -> log.propose(entry, null));"));
+
+    /** Makes the leader predict despite unapplied commands and full backlogs. Only the checks in apply then stop wrong runs. */
+    private static final List<Patch> WRONG_PREDICTIONS = List.of(
+            new Patch("core.shard.MessagePredictor", "suspendPredictions(item.mailboxId())", "{}"),
+            new Patch("core.shard.MessagePredictor", "suspendPredictions(tick.mailboxId());", "{}"),
+            new Patch("core.shard.MessagePredictor", "+ byteCount < maxBacklogBytes", "< maxBacklogBytes"));
 
     @TempDir
     Path directory;
@@ -79,6 +87,28 @@ class PlantedBugTest {
         assertThat(findViolation("leader returns", "P3", patches))
                 .startsWith("P3")
                 .contains("no longer descends");
+    }
+
+    @Test
+    void applyRejectsRunsOnWrongPredictions() throws Exception {
+        assertThat(findViolation("commands precede messages", "all", WRONG_PREDICTIONS))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            predictedOffset == mailbox.inbox.getNextOffset() | predictedOffset >= 0 | P2 | which is not the record of
+            checkPrediction(mailbox, false);                 | ;                    | P2 | which is not the record of
+            startsAsPredicted && reason == null              | startsAsPredicted    | P2 | which is not the record of
+            !mailbox.hasPendingStop()                        | true                 | P1 | expected nothing
+            """)
+    void missingPredictionCheckViolatesAPromise(String check, String replacement, String property, String message)
+            throws Exception {
+        List<Patch> patches = new ArrayList<>(WRONG_PREDICTIONS);
+        patches.add(new Patch("core.state.AppendApplier", check, replacement));
+        assertThat(findViolation("commands precede messages", property, patches))
+                .startsWith(property)
+                .contains(message);
     }
 
     @Test

@@ -1,10 +1,14 @@
 package io.postrider.simulator.planted;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Violation;
+import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
@@ -14,21 +18,30 @@ import io.postrider.simulator.scenario.Scenario;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** Runs one script with one checker. Only strings pass between it and the test, which has another class loader. */
+/** Runs one script with one checker, or all. Only strings pass between it and the test, which has another class loader. */
 public final class Probe {
     private static final String MAILBOX = "rig";
     private static final int SEED_COUNT = 200;
+    private static final int BACKLOG_BYTES = 32 << 10;
+    private static final int BURST_MESSAGE_COUNT = 200;
+    private static final long BURST_PERIOD_MS = 5;
 
     private Probe() {}
 
     /** Returns the message of the violation, or an empty string if there is none. */
     public static String findViolation(String script, String property) {
-        Set<Property> properties = EnumSet.of(Property.valueOf(property));
+        Set<Property> properties =
+                property.equals("all") ? EnumSet.allOf(Property.class) : EnumSet.of(Property.valueOf(property));
         try {
             switch (script) {
                 case "random seeds" -> runSeeds(properties);
                 case "leader returns" -> returnIsolatedLeader(new Scenario(1, Scenario.createSpec(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));
+                case "commands precede messages" ->
+                    interleaveCommandsWithMessages(new Scenario(
+                            1,
+                            ClusterSpec.ofMachines(3).withQueueLimits(BACKLOG_BYTES, BACKLOG_BYTES, 60),
+                            properties));
                 default -> throw new IllegalArgumentException("unknown script '" + script + "'");
             }
             return "";
@@ -62,6 +75,44 @@ public final class Probe {
         cluster.removeFaults();
         cluster.waitUntil("leadership returns", () -> mailbox.getGroup("check").countRuns(Handler.FAILOVER) == 2);
         scenario.finishAndCheck();
+    }
+
+    /** During a stream of messages, timers expire, a group detaches, a sender is fenced and the backlog fills. */
+    private static void interleaveCommandsWithMessages(Scenario scenario) {
+        SimulatedCluster cluster = scenario.cluster;
+        scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check", "leaving");
+        // Entries overlap on a long link, so that messages follow each command before it applies.
+        cluster.getNetwork().setLatencyNanos(15_000_000);
+        cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 200));
+        SendStream stream = scenario.openSender("device").getStream(MAILBOX);
+        cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && message.sequence() == BURST_MESSAGE_COUNT / 4) {
+                run.emitEffect(new Effect.SetTimer("timeout", 10, false));
+            }
+        });
+        startBurst(scenario, stream, 20);
+        startBurst(scenario, stream, 20);
+        cluster.await(scenario.operator.detachGroup(Selector.of(MAILBOX), "leaving", false));
+        startBurst(scenario, stream, BACKLOG_BYTES / 2);
+        startBurst(scenario, stream, 20);
+        scenario.sendMessages(scenario.openSender("device").getStream(MAILBOX), 1);
+        scenario.scheduler.runFor(BURST_MESSAGE_COUNT * BURST_PERIOD_MS);
+        scenario.finishAndCheck();
+    }
+
+    /** Starts sending once the previous burst is handled, so that the leader predicts again. */
+    private static void startBurst(Scenario scenario, SendStream stream, int messageBytes) {
+        scenario.scheduler.runFor(BURST_MESSAGE_COUNT * BURST_PERIOD_MS);
+        scenario.waitUntilAnswered(stream);
+        scenario.waitUntilHandled(MAILBOX);
+        for (int index = 0; index < BURST_MESSAGE_COUNT; index++) {
+            scenario.scheduler.scheduleMicros(index * BURST_PERIOD_MS * 1000, () -> {
+                if (stream.getFailure() == null) {
+                    stream.sendMessage(messageBytes);
+                }
+            });
+        }
     }
 
     /** One of the two replicas that have a message forgets it, while the other is away. */
