@@ -21,6 +21,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -36,8 +37,9 @@ import picocli.CommandLine.ScopeType;
         description = "Replicated mailboxes that move between machines.",
         version = "postrider 0.4.0",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> COMMAND_TYPES = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
@@ -53,18 +55,30 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             RecoverCommand.class,
             TokenCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Building the parsers of the other commands would take half of the start-up time.
+        List<Class<?>> namedTypes = COMMAND_TYPES.stream()
+                .filter(type -> arguments.length > 0
+                        && type != CommandLine.HelpCommand.class
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(namedTypes.isEmpty() ? COMMAND_TYPES : namedTypes)
+                .execute(arguments));
     }
 
     /** Returns the parser, which reports each error in one line unless {@code POSTRIDER_DEBUG} is set. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(COMMAND_TYPES);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> commandTypes) {
+        CommandLine commandLine = new CommandLine(new Main());
+        commandTypes.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setOut(createWriter(FileDescriptor.out))

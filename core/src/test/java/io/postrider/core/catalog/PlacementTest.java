@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.rpc.ClusterRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -94,6 +95,28 @@ class PlacementTest {
                         .filteredOn(
                                 shard -> catalog.listDesired(shard).getFirst().equals(node))
                         .hasSize(3));
+    }
+
+    @Test
+    void nodeThatBecomesSecondaryKeepsOnlyItsOwnShardsUntilItsMachineNeedsIt() {
+        List<NodeInfo> founders = catalog.createSite("region", "site", 3);
+        catalog.initializeCatalog(founders, FailureDomain.MACHINE);
+        NodeInfo node = catalog.createNode("region", "site", founders.getFirst().machine());
+        catalog.joinNodes(List.of(node));
+        catalog.settleShards();
+        assertThat(catalog.state.countReplicas(node.id())).isGreaterThan(node.loopCount());
+
+        catalog.joinNodes(List.of(new NodeInfo(
+                node.id(), node.host(), node.port(), node.loopCount(), "region", "site", node.machine(), true)));
+        catalog.settleShards();
+        assertThat(catalog.state.countReplicas(node.id())).isEqualTo(node.loopCount());
+        assertThat(catalog.state.listShards())
+                .noneMatch(shard -> shard.goal().spareIds().contains(node.id()));
+
+        catalog.applyRequests(
+                new ClusterRequest.DrainNodes(List.of(founders.getFirst().id())));
+        assertThat(catalog.state.listShards())
+                .allMatch(shard -> shard.goal().desiredIds().contains(node.id()));
     }
 
     private List<NodeInfo> joinSites(int siteCount) {

@@ -121,7 +121,7 @@ final class WorkerProcess {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(JVM_OPTIONS);
-        command.addAll(ClassArchive.listJvmOptions());
+        command.addAll(ClassArchive.WORKER.listJvmOptions());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), WorkerMain.class.getName()));
         // The build puts the library beside this module's classes or jar.
         Path libraryDirectory = locateClasses(WorkerMain.class).resolveSibling("native");

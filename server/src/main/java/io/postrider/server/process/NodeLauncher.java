@@ -36,7 +36,7 @@ public final class NodeLauncher {
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX" + logLabel,
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
-        command.addAll(ClassArchive.listJvmOptions());
+        command.addAll(ClassArchive.NODE.listJvmOptions());
         Stream<String> inherited = Arrays.stream(
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
                 .filter(option -> !option.isEmpty());
