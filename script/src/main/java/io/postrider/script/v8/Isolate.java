@@ -25,6 +25,19 @@ import java.util.Map;
 
 /** A V8 isolate that has loaded {@code binding/main.js}. V8 owns the buffers, so none may be used after {@link #close}. */
 final class Isolate implements AutoCloseable {
+    /** See journal/v8-engine.md. */
+    private static final List<String> FLAGS = List.of(
+            // For typed arrays in constants and params.
+            "--js-immutable-arraybuffer",
+            "--max-semi-space-size=8",
+            "--initial-old-space-size=128",
+            // A run that allocates is then charged for its garbage, and uses one core.
+            "--single-threaded-gc",
+            // An unrolled loop that calls only built-ins can ignore a termination for seconds.
+            "--no-turboshaft-loop-unrolling",
+            // A slice in a briefcase would retain the whole string that it came from.
+            "--no-string-slices");
+
     private static final int MIN_INPUT_BYTES = 64 << 10;
     private static final int MAX_RETAINED_INPUT_BYTES = 16 << 20;
 
@@ -70,13 +83,10 @@ final class Isolate implements AutoCloseable {
                 return false;
             }
         });
-        // Without collector threads, a run that allocates is charged for its garbage and uses one core.
-        // A sliced string in a briefcase would retain the whole string that it came from.
         V8RuntimeOptions.V8_FLAGS
                 .setAllowNativesSyntax(false)
                 .setMaxOldSpaceSize(options.maxHeapMib())
-                .setCustomFlags(
-                        "--js-immutable-arraybuffer --max-semi-space-size=8 --initial-old-space-size=128 --single-threaded-gc --no-string-slices");
+                .setCustomFlags(String.join(" ", FLAGS));
         if (!V8Host.getV8Instance().isLibraryLoaded()) {
             throw new IllegalStateException(
                     "cannot load V8", V8Host.getV8Instance().getLastException());
