@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-version=$(bin/postrider --version)
+version=$(POSTRIDER_SKIP_PREPARE=1 bin/postrider --version)
 name=${version/ /-}
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
@@ -12,5 +12,6 @@ mkdir -p "$staging_directory/$name/"{bin,python} target
 cp bin/postrider bin/find-jdk.sh "$staging_directory/$name/bin"
 cp -R python/postrider python/pyproject.toml "$staging_directory/$name/python"
 cp -R lib docs examples postrider.d.ts LICENSE ./*.md packaging/postrider.service "$staging_directory/$name"
-tar -C "$staging_directory" --exclude __pycache__ --exclude cli.jsa -cf - "$name" | gzip -1 >"target/$name.tar.gz"
+tar -C "$staging_directory" --exclude __pycache__ --exclude cli.jsa --exclude 'archives-*' -cf - "$name" |
+  gzip -1 >"target/$name.tar.gz"
 echo "$PWD/target/$name.tar.gz"

@@ -22,7 +22,10 @@ if tr : '\n' <<<"$class_path" | grep -E 'org/graalvm|io/postrider/postrider-(cor
   exit 1
 fi
 
-"$postrider" cluster start --data-dir "$work_directory/cluster"
+# Nodes must accept the class archive even after a copy has changed the times of the jars.
+"$postrider" prepare
+touch "$work_directory"/lib/*.jar
+POSTRIDER_NODE_JAVA_OPTIONS=-Xshare:on "$postrider" cluster start --data-dir "$work_directory/cluster"
 output=$("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
   -cp "$work_directory/client-example/target/classes:$class_path" example.SumReadings "$work_directory/cluster/operator.json")
 if [[ $output != '{sum=42}' ]]; then
