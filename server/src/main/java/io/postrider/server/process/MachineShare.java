@@ -85,6 +85,19 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
             "-XX:ReservedCodeCacheSize=240m",
             "-XX:SweeperThreshold=90");
 
+    /**
+     * For a node that has a whole core and may be busy. Log entries in flight die in the survivor spaces, and no message waits
+     * for a page fault. The code of a move runs rarely, so only low thresholds compile it. See journal/one-core-jvm.md.
+     */
+    private static final List<String> WHOLE_CORE_OPTIONS = List.of(
+            "-XX:CompileThresholdScaling=0.02",
+            "-Xms128m",
+            "-Xmn48m",
+            "-XX:SurvivorRatio=4",
+            "-XX:MaxTenuringThreshold=2",
+            "-XX:TargetSurvivorRatio=90",
+            "-XX:+AlwaysPreTouch");
+
     public MachineShare(double coreCount, long memoryBytes) {
         this(coreCount, memoryBytes, false);
     }
@@ -171,6 +184,9 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
             ONE_CORE_OPTIONS.stream()
                     .filter(option -> hasDefaultCollector || !selectsCollector(option))
                     .forEach(options::add);
+            if (coreCount >= 1 && hasDefaultHeap && hasDefaultCollector) {
+                options.addAll(WHOLE_CORE_OPTIONS);
+            }
         } else {
             options.add("-XX:CompileCommand=quiet");
             METHODS_WITHOUT_INLINING.forEach(pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));

@@ -49,6 +49,16 @@ class NodeSetupTest {
     }
 
     @Test
+    void preTouchesHeapOnlyWithWholeCoreAndDefaultHeap() {
+        MachineShare machine = new MachineShare(1, 4L << 30);
+        String option = "-XX:+AlwaysPreTouch";
+        assertThat(machine.computeNodeShare(0, 7).createJvmOptions(List.of())).contains(option);
+        assertThat(machine.computeNodeShare(1, 7).createJvmOptions(List.of())).doesNotContain(option);
+        assertThat(new MachineShare(0.5, 4L << 30).createJvmOptions(List.of())).doesNotContain(option);
+        assertThat(machine.createJvmOptions(List.of("-Xmx64m"))).doesNotContain(option, "-Xms128m");
+    }
+
+    @Test
     void oneNodePerCoreIsPrimaryAndGetsMostOfTheMemory() {
         MachineShare machine = new MachineShare(2, 8L << 30);
         assertThat(List.of(0, 1, 2, 3))
