@@ -171,10 +171,13 @@ public final class Mailbox extends MailboxHotFields {
 
     /** Returns messages with which another node can warm the groups' code, if the mailbox is busy enough to need it. */
     public Slice copyWarmUpSample(int minMessageCount) {
-        long messageCount = channels.asList().stream()
+        return countRecentMessages() < minMessageCount ? Slice.EMPTY : inbox.copyMessages(WARM_UP_SAMPLE_BYTES);
+    }
+
+    public long countRecentMessages() {
+        return channels.asList().stream()
                 .mapToLong(Channel::getRecentMessageCount)
                 .sum();
-        return messageCount < minMessageCount ? Slice.EMPTY : inbox.copyMessages(WARM_UP_SAMPLE_BYTES);
     }
 
     public Outbox getOrCreateOutbox() {

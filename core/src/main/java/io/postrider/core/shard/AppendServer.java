@@ -4,14 +4,12 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.codec.ByteReader;
-import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DataResponse.RunRefusal;
 import io.postrider.protocol.rpc.Failure;
@@ -19,13 +17,11 @@ import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Validates batches of messages and admits them to the log, delaying them while the log or the handlers lag. */
@@ -38,6 +34,9 @@ final class AppendServer {
     private static final long IGNORED_FOLLOWER_LAG_BYTES = 64 << 20;
 
     private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    /** The key of a part of a {@link SplitBatch}. No mailbox has this id. */
+    private static final long ADMITTED_PART = 0;
 
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
@@ -54,6 +53,7 @@ final class AppendServer {
             Slice runs,
             Principal principal,
             boolean isUrgent,
+            List<Integer> connectingShardIds,
             Consumer<Response> responder,
             long arrivalMs,
             long arrivalNs) {}
@@ -69,20 +69,49 @@ final class AppendServer {
 
     void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> responder) {
         Slice runs = append.runs();
-        boolean isUrgent = append.isUrgent() || principal.role() == Role.NODE;
         Failure failure = validateRuns(runs);
         if (failure != null) {
             responder.accept(failure);
+        } else if (moves.hasMoves() && hasMailbox(runs, moves::isHeld)) {
+            holdRuns(append, principal, responder);
         } else {
-            moves.admitOrHold(runs, () -> enqueueBatch(runs, principal, isUrgent, responder));
+            enqueueBatch(runs, append, principal, responder);
         }
     }
 
-    private void enqueueBatch(Slice runs, Principal principal, boolean isUrgent, Consumer<Response> responder) {
+    /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */
+    private void holdRuns(DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+        byte[] array = append.runs().array();
+        int end = append.runs().offset() + append.runs().length();
+        SplitBatch split = new SplitBatch(responder);
+        for (int position = append.runs().offset(), runIndex = 0; position < end; runIndex++) {
+            int runEnd = MessageRun.findEnd(array, position);
+            long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+            split.addRun(moves.isHeld(mailboxId) ? mailboxId : ADMITTED_PART, runIndex, array, position, runEnd);
+            position = runEnd;
+        }
+        split.submitParts((key, runs, partResponder) -> {
+            Runnable nextStep = () -> enqueueBatch(runs, append, principal, partResponder);
+            if (key == ADMITTED_PART) {
+                nextStep.run();
+            } else {
+                long timeoutMs = runs.length() < append.runs().length()
+                        ? HeldAppendQueue.MAX_SHARED_HOLD_MS
+                        : HeldAppendQueue.MAX_HOLD_MS;
+                moves.heldAppends.holdBatch(key, runs.length(), timeoutMs, nextStep);
+            }
+        });
+    }
+
+    private void enqueueBatch(
+            Slice runs, DataRequest.Append append, Principal principal, Consumer<Response> responder) {
         Batch batch = new Batch(
                 runs,
                 principal,
-                isUrgent,
+                append.isUrgent()
+                        || principal.role() == Role.NODE
+                        || runs.length() < append.runs().length(),
+                append.connectingShardIds(),
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
@@ -131,7 +160,7 @@ final class AppendServer {
                 proposeExcept(batch, _ -> Reason.DISK_FULL);
             } else if (moves.throttledMailboxIds.isEmpty()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
-                    && !hasDepartedMailbox(batch.runs())) {
+                    && !hasMailbox(batch.runs(), this::hasDeparted)) {
                 proposeRuns(batch.runs(), batch, batch.responder());
             } else {
                 proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
@@ -159,10 +188,10 @@ final class AppendServer {
                 : Math.clamp(MAX_FOLLOWER_LAG_BYTES - lagBytes, MIN_PENDING_BYTES, MAX_PENDING_BYTES);
     }
 
-    private boolean hasDepartedMailbox(Slice runs) {
+    private static boolean hasMailbox(Slice runs, LongPredicate condition) {
         int end = runs.offset() + runs.length();
         for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
-            if (hasDeparted(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID))) {
+            if (condition.test(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID))) {
                 return true;
             }
         }
@@ -190,57 +219,44 @@ final class AppendServer {
 
     private void proposeRuns(Slice runs, Batch batch, Consumer<Response> responder) {
         leadership.counters.acceptedBytes += runs.length();
-        List<Integer> destinations = moves.listDestinations(runs);
+        List<OutgoingMove> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
                 runs,
                 batch.principal(),
-                batch.isUrgent(),
-                destinations.isEmpty()
+                // The sender learns of the batch's refused runs only with this part's response.
+                batch.isUrgent() || runs.length() < batch.runs().length(),
+                batchMoves.isEmpty()
                         ? responder
-                        : response -> responder.accept(new DataResponse.Appended(
-                                ((DataResponse.Appended) response).refusals(), destinations)));
+                        : new MoveAnnouncement(leadership.state, moves, batchMoves, runs, responder));
+        for (OutgoingMove move : batchMoves) {
+            move.streamWait.onBatchProposed(batch.connectingShardIds().contains(move.destinationShardId));
+        }
     }
 
     /** Refuses the runs of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
     private void proposeExcept(Batch batch, LongFunction<@Nullable Reason> findReason) {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
-        ByteWriter admitted = new ByteWriter();
-        IntArrayList admittedIndexes = new IntArrayList();
-        List<RunRefusal> refusals = new ArrayList<>();
+        SplitBatch split = new SplitBatch(batch.responder());
         for (int position = batch.runs().offset(), runIndex = 0; position < end; runIndex++) {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             Reason reason = findReason.apply(mailboxId);
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);
             if (reason == null) {
-                admitted.writeRaw(array, position, runEnd - position);
-                admittedIndexes.add(runIndex);
+                split.addRun(ADMITTED_PART, runIndex, array, position, runEnd);
             } else if (mailbox == null) {
-                refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
+                split.addRefusal(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {
                 leadership.state.listener.onMessagesRefused(mailbox);
                 // Applied state is committed, so this acknowledges a retransmission of saved messages.
                 Channel channel =
                         mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
-                refusals.add(new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));
+                split.addRefusal(
+                        new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));
             }
             position = runEnd;
         }
-        if (admittedIndexes.isEmpty()) {
-            batch.responder().accept(new DataResponse.Appended(refusals));
-            return;
-        }
-        proposeRuns(admitted.toSlice(), batch, response -> {
-            for (RunRefusal refusal : ((DataResponse.Appended) response).refusals()) {
-                refusals.add(new RunRefusal(
-                        admittedIndexes.getInt(refusal.runIndex()),
-                        refusal.reason(),
-                        refusal.lastSequence(),
-                        refusal.hint()));
-            }
-            refusals.sort(Comparator.comparingInt(RunRefusal::runIndex));
-            batch.responder().accept(new DataResponse.Appended(refusals));
-        });
+        split.submitParts((_, runs, responder) -> proposeRuns(runs, batch, responder));
     }
 }

@@ -77,12 +77,10 @@ final class ArrivalServer {
 
     void onChunk(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
         if (chunk.last()) {
-            moves.arrivingMailboxIds.add(chunk.mailboxId());
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), response -> {
-                moves.arrivingMailboxIds.remove(chunk.mailboxId());
+                moves.heldAppends.releaseBatches(chunk.mailboxId());
                 responder.accept(response);
             });
-            moves.heldAppends.releaseBatches(chunk.mailboxId());
         } else if (!refuseIfDiskFull(responder)) {
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
         }

@@ -119,6 +119,10 @@ final class EntryBuffer {
         }
     }
 
+    void onStreamRemoved() {
+        pacer.resetMessageRate();
+    }
+
     void defer(Command command, int maxCount) {
         addCommand(command, 0, null);
         if (proposals.getLast().callbacks().size() >= maxCount) {

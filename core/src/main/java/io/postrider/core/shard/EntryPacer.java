@@ -48,6 +48,11 @@ final class EntryPacer {
         return 2 * byteCount * messageGapNs >= messageBytes * getIntervalNs();
     }
 
+    /** After a busy mailbox has left, the batches of the others would seem too small for an entry. */
+    void resetMessageRate() {
+        messageBytes = 0;
+    }
+
     void onEntryProposed(long nowNs, long messageByteCount) {
         scheduledNs =
                 nowNs + Math.clamp(scheduledNs - nowNs, 0, BURST_INTERVAL_COUNT * getIntervalNs()) + getIntervalNs();

@@ -23,6 +23,9 @@ final class MessagePredictor {
     private final long[] mailboxIds = new long[Prefetcher.BATCH_SIZE];
     private final long maxBacklogBytes;
 
+    /** The barrier of a mailbox that is added now. The term's first entry may add failover events. */
+    private long absentMailboxBarrier = 1;
+
     MessagePredictor(Leadership leadership, HandlerScheduler scheduler) {
         this.leadership = leadership;
         this.scheduler = scheduler;
@@ -56,15 +59,20 @@ final class MessagePredictor {
     }
 
     /** Predicts nothing for the mailbox until the commands proposed so far have applied. */
-    void suspendPredictions(Mailbox mailbox) {
-        mailbox.predictionBarrier = leadership.entries.getStartedEntryCount();
+    private void suspendPredictions(@Nullable Mailbox mailbox) {
+        if (mailbox == null) {
+            absentMailboxBarrier = leadership.entries.getStartedEntryCount();
+        } else {
+            mailbox.predictionBarrier = leadership.entries.getStartedEntryCount();
+        }
     }
 
     private void suspendPredictions(long mailboxId) {
-        Mailbox mailbox = leadership.state.findMailbox(mailboxId);
-        if (mailbox != null) {
-            suspendPredictions(mailbox);
-        }
+        suspendPredictions(leadership.state.findMailbox(mailboxId));
+    }
+
+    void onMailboxAdded(Mailbox mailbox) {
+        mailbox.predictionBarrier = absentMailboxBarrier;
     }
 
     void onPredictionFailed(Mailbox mailbox) {
@@ -100,9 +108,7 @@ final class MessagePredictor {
                     hasPrediction = true;
                 } else {
                     firstOffsets.writeVarLong(0);
-                    if (mailbox != null) {
-                        suspendPredictions(mailbox);
-                    }
+                    suspendPredictions(mailbox);
                 }
             }
         }

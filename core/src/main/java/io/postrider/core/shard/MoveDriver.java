@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class MoveDriver {
     /** Mailboxes whose senders are refused until the copy has caught up. */
     final Set<Long> throttledMailboxIds = new HashSet<>();
-    /** The mailboxes whose last chunk is proposed here, so that it precedes any batch that is admitted now. */
-    final Set<Long> arrivingMailboxIds = new HashSet<>();
 
     final HandlerScheduler scheduler;
     final OutboxDriver outboxes;
@@ -41,19 +39,16 @@ final class MoveDriver {
         heldAppends = new HeldAppendQueue(leadership);
     }
 
-    /** Runs {@code admission} at once, unless all of the validated {@code runs} are for a mailbox that is about to depart or arrive. */
-    void admitOrHold(Slice runs, Runnable admission) {
-        long mailboxId = servedMoves.isEmpty() && leadership.state.reservations.isEmpty()
-                ? 0
-                : HeldAppendQueue.findOnlyMailboxId(runs);
+    /** Returns whether new messages must wait, because the mailbox is about to depart or arrive. */
+    boolean isHeld(long mailboxId) {
         OutgoingMove move = servedMoves.get(mailboxId);
-        if (move != null
-                ? move.isDraining()
-                : leadership.state.reservations.containsKey(mailboxId) && !arrivingMailboxIds.contains(mailboxId)) {
-            heldAppends.holdBatch(mailboxId, runs.length(), admission);
-        } else {
-            admission.run();
-        }
+        return move != null
+                ? move.holdsMessages()
+                : !leadership.state.reservations.isEmpty() && leadership.state.reservations.containsKey(mailboxId);
+    }
+
+    boolean hasMoves() {
+        return !servedMoves.isEmpty() || !leadership.state.reservations.isEmpty();
     }
 
     @Nullable
@@ -61,20 +56,20 @@ final class MoveDriver {
         return servedMoves.get(mailbox.id);
     }
 
-    /** Returns the destination shards of the moving mailboxes that have a run in {@code runs}. */
-    List<Integer> listDestinations(Slice runs) {
+    /** Returns the moves of the mailboxes that have a run in {@code runs}. */
+    List<OutgoingMove> findMoves(Slice runs) {
         if (servedMoves.isEmpty()) {
             return List.of();
         }
-        Set<Integer> shardIds = new LinkedHashSet<>();
+        Set<OutgoingMove> moves = new LinkedHashSet<>();
         int end = runs.offset() + runs.length();
         for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
             OutgoingMove move = servedMoves.get(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
             if (move != null) {
-                shardIds.add(move.destinationShardId);
+                moves.add(move);
             }
         }
-        return List.copyOf(shardIds);
+        return List.copyOf(moves);
     }
 
     List<OutgoingMove> listMoves() {
@@ -103,6 +98,7 @@ final class MoveDriver {
             move.cancel();
         }
         throttledMailboxIds.remove(mailbox.id);
+        heldAppends.releaseBatches(mailbox.id);
     }
 
     void onDeparted(Departure departure) {

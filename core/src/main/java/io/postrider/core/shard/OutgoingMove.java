@@ -13,7 +13,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +39,7 @@ final class OutgoingMove {
     final long moveId;
     final int destinationShardId;
     final long startMs;
+    final StreamWait streamWait;
 
     private final Leadership leadership;
     private final MoveDriver driver;
@@ -53,6 +54,8 @@ final class OutgoingMove {
     private long roundStartMs;
     private long roundBytes = Long.MAX_VALUE;
     private long lastHandlerWaitMs;
+    private boolean isBusy;
+    private boolean hasAwaitedGap;
     private boolean areAppendsApplied;
     private @Nullable Cancellable drainTimer;
 
@@ -73,6 +76,7 @@ final class OutgoingMove {
         startMs = leadership.getMonotonicMs();
         lastHandlerWaitMs = startMs;
         handlerWait = new HandlerWait(mailbox);
+        streamWait = new StreamWait(leadership);
     }
 
     String getPhaseName() {
@@ -88,12 +92,25 @@ final class OutgoingMove {
     }
 
     void start() {
-        List<GroupSpec> groups = new ArrayList<>();
         for (Group group : mailbox.groups) {
-            groups.add(group.getLatestDefinition().toSpec());
             handlerWait.addGroup(group);
             driver.scheduler.requestCommit(group, group.getStartedOffset());
         }
+        isBusy = StreamWait.mayHaveStream(mailbox);
+        if (isBusy) {
+            // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
+            // connection.
+            streamWait.awaitAcceptance(this::reserveDestination);
+        } else {
+            reserveDestination();
+        }
+        stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
+    }
+
+    private void reserveDestination() {
+        List<GroupSpec> groups = Arrays.stream(mailbox.groups)
+                .map(group -> group.getLatestDefinition().toSpec())
+                .toList();
         reservation = leadership.callShard(
                 destinationShardId,
                 new DataRequest.Reserve(
@@ -110,12 +127,11 @@ final class OutgoingMove {
                                 .map(route -> route.destination)
                                 .toList()),
                 this::onReserved);
-        stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
     }
 
     /** Starts the next round or proposes the departure, if the current round and the running handlers are done. */
     void advance() {
-        if (phase != Phase.COPYING || transfer == null || transfer.isBusy()) {
+        if (phase != Phase.COPYING || transfer == null || transfer.isBusy() || streamWait.isWaiting()) {
             return;
         }
         if (drainTimer != null) {
@@ -127,26 +143,41 @@ final class OutgoingMove {
         // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
         boolean isRemainderSmall = remainingBytes
                 <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
-        boolean isLinkSlow = roundCount > 0 && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
-        if ((!isRemainderSmall || (isLinkSlow && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
+        if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
             roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
+        } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
+            hasAwaitedGap = true;
+            streamWait.awaitGap(this::advance);
         } else if (!handlerWait.tryStopGroups(leadership.getMonotonicMs() - startMs)) {
             lastHandlerWaitMs = leadership.getMonotonicMs();
-        } else if (isLinkSlow && mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES) {
+        } else if (mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES
+                && (isLinkSlow() || (isBusy && hasOnlyFastGroups()))) {
             startDraining();
         } else {
             proposeDeparture();
         }
     }
 
-    /** Returns whether new messages should wait for the departure, while the handlers consume the accepted ones. */
-    boolean isDraining() {
-        return drainTimer != null;
+    /** Returns whether new messages should wait for the departure. */
+    boolean holdsMessages() {
+        return drainTimer != null || phase == Phase.DEPARTING;
+    }
+
+    private boolean isLinkSlow() {
+        return roundCount > 0 && transfer != null && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
+    }
+
+    private boolean hasOnlyFastGroups() {
+        return mailbox.hasGroups()
+                && Arrays.stream(mailbox.groups)
+                        .allMatch(group -> group.laneIndex == LanePolicy.SHARED_LANE
+                                && group.error == null
+                                && !leadership.growth.isPaused(group));
     }
 
     /** A saturated source copies little faster than it accepts, so only throttling can end its rounds. */
@@ -162,10 +193,19 @@ final class OutgoingMove {
             areAppendsApplied = true;
             leadership.execute(this::advance);
         });
+        for (Group group : mailbox.groups) {
+            // Includes a batch that the predictor has yet to see.
+            driver.scheduler.requestCommit(group, mailbox.inbox.getPredictedOffset() + 1);
+        }
     }
 
     private void departIfDrained() {
-        if (areAppendsApplied && mailbox.inbox.getByteCount() <= TcpSlowStart.INITIAL_WINDOW_BYTES / 2) {
+        // Only on a slow link is it worth waiting for subscribers too.
+        boolean isDrained = mailbox.inbox.getByteCount() <= TcpSlowStart.INITIAL_WINDOW_BYTES / 2
+                || (!isLinkSlow()
+                        && Arrays.stream(mailbox.groups)
+                                .allMatch(group -> group.cursor == mailbox.inbox.getNextOffset()));
+        if (areAppendsApplied && isDrained) {
             proposeDeparture();
             return;
         }
@@ -187,13 +227,15 @@ final class OutgoingMove {
         if (drainTimer != null) {
             drainTimer.cancel();
             drainTimer = null;
-            driver.heldAppends.releaseBatches(mailbox.id);
         }
     }
 
     void deliver(Departure departure) {
         phase = Phase.DEPARTING;
         stallCheck.cancel();
+        if (isBusy) {
+            leadership.entries.onStreamRemoved();
+        }
         if (transfer == null) {
             transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, departure.reservationId());
         }
@@ -203,6 +245,7 @@ final class OutgoingMove {
     void cancel() {
         phase = Phase.ABORTING;
         stopDraining();
+        streamWait.cancel();
         handlerWait.releaseGroups();
         reservation.cancel();
         stallCheck.cancel();
@@ -240,6 +283,7 @@ final class OutgoingMove {
 
     private void abortMove(Failure failure) {
         cancel();
+        driver.heldAppends.releaseBatches(mailbox.id);
         leadership.propose(new Command.AbortMove(mailbox.id, moveId, failure));
     }
 }

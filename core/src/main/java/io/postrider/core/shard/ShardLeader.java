@@ -161,7 +161,7 @@ final class ShardLeader implements ShardListener {
 
     @Override
     public void onMailboxAdded(Mailbox mailbox) {
-        predictor.suspendPredictions(mailbox);
+        predictor.onMailboxAdded(mailbox);
         for (Group group : mailbox.groups) {
             onGroupReset(group);
         }

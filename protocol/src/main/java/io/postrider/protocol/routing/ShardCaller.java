@@ -41,6 +41,11 @@ public final class ShardCaller {
         getRoute(shardId).connectToLeader();
     }
 
+    /** Returns whether {@link #connectToShard} has nothing left to do. */
+    public boolean isConnectedToShard(int shardId) {
+        return getRoute(shardId).isConnected();
+    }
+
     /** Also retries, with backoff, after each failure for which {@code retryCondition} holds. */
     public Cancellable callWithRetry(
             int shardId, Request request, Predicate<Failure> retryCondition, Consumer<Response> callback) {

@@ -64,8 +64,12 @@ final class ShardRoute implements LeaderTracker.Listener {
         return call;
     }
 
+    boolean isConnected() {
+        return tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) != null;
+    }
+
     void connectToLeader() {
-        if (calls.isEmpty() && tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) == null) {
+        if (calls.isEmpty() && !isConnected()) {
             ShardCall ping = callLeader(new ClusterRequest.Ping(), _ -> {});
             loop.schedule(RETRANSMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS, ping::cancel);
         }

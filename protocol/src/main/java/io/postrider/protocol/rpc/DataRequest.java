@@ -18,9 +18,11 @@ public sealed interface DataRequest extends Request {
      * @param runs consecutive runs in the {@link MessageRun} layout
      * @param waitMicros how long the sender has held the oldest of the messages
      * @param isUrgent whether the messages are repeated or flushed, and so must not wait for those of other senders
+     * @param connectingShardIds the announced destinations of moves to which the sender has no connection yet
      */
     @Tag(1)
-    record Append(Slice runs, long waitMicros, boolean isUrgent) implements DataRequest {}
+    record Append(Slice runs, long waitMicros, boolean isUrgent, List<Integer> connectingShardIds)
+            implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

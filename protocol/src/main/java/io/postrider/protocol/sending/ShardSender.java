@@ -2,6 +2,7 @@ package io.postrider.protocol.sending;
 
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayDeque;
@@ -41,6 +42,7 @@ final class ShardSender {
     private long readyBytes;
 
     private int fullBatchBytes = FULL_BATCH_BYTES;
+    private List<Integer> connectingShardIds = List.of();
     private int bytesInFlight;
     private int lastMessageCount;
     private long lastBatchAtNs;
@@ -188,8 +190,18 @@ final class ShardSender {
         if (isStream() && smoothedRoundTripNs > 0) {
             context.batchClock.recordStreamBatch(smoothedRoundTripNs);
         }
+        if (!connectingShardIds.isEmpty()) {
+            connectingShardIds = connectingShardIds.stream()
+                    .filter(id -> !context.shards.isConnectedToShard(id))
+                    .toList();
+        }
         batch.setCall(context.shards.callShard(
-                shardId, new DataRequest.Append(writer.toSlice(), waitMicros, isUrgent), response -> {
+                shardId,
+                new DataRequest.Append(writer.toSlice(), waitMicros, isUrgent, connectingShardIds),
+                response -> {
+                    if (response instanceof DataResponse.Appended appended) {
+                        connectingShardIds = appended.destinationShardIds();
+                    }
                     long roundTripNs = BatchClock.limitRoundTripNs(context.loop.getNanoTime() - sentAtNs);
                     smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / (smoothedRoundTripNs == 0 ? 1 : 8);
                     fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);

@@ -1,0 +1,114 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.environment.Endpoint;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MoveBetweenBatchesTest {
+    private static final int PERIOD_MICROS = 1000;
+
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+    private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+    private final MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(1), "check");
+    private final SendStream stream = scenario.openStream("rig");
+    private final List<DataRequest.Reserve> reservations = new ArrayList<>();
+    private final List<Runnable> delayedFrames = new ArrayList<>();
+    private Endpoint senderEndpoint;
+    private int urgentBatchCount;
+    private boolean isSenderConnecting;
+    private boolean isLastChunkDelayed;
+
+    @BeforeEach
+    void startStream() {
+        scenario.cluster.getNetwork().setLatencyNanos(1_000_000);
+        scenario.cluster.getNetwork().addFilter((source, _, type, frame, delivery) -> {
+            boolean isDelayed = type == FrameType.REQUEST && observeRequest(source, RequestFrame.CODEC.decode(frame));
+            if (isDelayed) {
+                delayedFrames.add(delivery);
+            }
+            return !isDelayed;
+        });
+        scenario.startTraffic(stream, PERIOD_MICROS);
+        scenario.scheduler.runFor(2500);
+    }
+
+    /** Returns whether to delay the request. */
+    private boolean observeRequest(Endpoint source, RequestFrame frame) {
+        if (frame.request() instanceof DataRequest.Append append) {
+            senderEndpoint = source;
+            urgentBatchCount += append.isUrgent() ? 1 : 0;
+        } else if (frame.request() instanceof DataRequest.Reserve reserve) {
+            reservations.add(reserve);
+        }
+        return (isSenderConnecting && source.equals(senderEndpoint) && frame.shardId() == neighbor.shardId)
+                || (isLastChunkDelayed && frame.request() instanceof DataRequest.CopyChunk chunk && chunk.last());
+    }
+
+    @Test
+    void movesRepeatNoRunAndRedirectEachSenderOnce() {
+        int moveCount = 6;
+        for (int index = 1; index <= moveCount; index++) {
+            scenario.moveMailbox("rig", scenario.getMachine(index % 3));
+            scenario.scheduler.runFor(100 + index);
+        }
+        scenario.finishAndCheck();
+        assertThat(scenario.cluster.getHandlers().getRuns())
+                .filteredOn(run -> run.getInvocation().handler() == Handler.MESSAGE)
+                .hasSameSizeAs(stream.messages);
+        assertThat(scenario.countRefusals(DataResponse.Reason.NOT_HERE)).isEqualTo(moveCount);
+        assertThat(urgentBatchCount).isLessThanOrEqualTo(moveCount);
+        assertThat(reservations)
+                .hasSize(moveCount)
+                .allMatch(reserve -> reserve.sampleRecords().length() > 0);
+    }
+
+    @Test
+    void departureWaitsUntilTheSenderIsConnected() {
+        isSenderConnecting = true;
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        scenario.scheduler.runFor(200);
+        assertThat(rig.shardId).isNotEqualTo(neighbor.shardId);
+        isSenderConnecting = false;
+        delayedFrames.forEach(Runnable::run);
+        scenario.scheduler.runFor(100);
+        assertThat(move).isCompleted();
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void senderThatCannotConnectDoesNotPreventTheMove() {
+        isSenderConnecting = true;
+        scenario.moveMailbox("rig", scenario.getMachine(1));
+        assertThat(rig.shardId).isEqualTo(neighbor.shardId);
+        isSenderConnecting = false;
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void destinationHoldsOnlyTheRunsOfTheArrivingMailbox() {
+        SendStream neighborStream = stream.sender.getStream("neighbor");
+        scenario.startTraffic(neighborStream, PERIOD_MICROS);
+        isLastChunkDelayed = true;
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        scenario.cluster.waitUntil("the last chunk is sent", () -> !delayedFrames.isEmpty());
+        int sentCount = neighborStream.messages.size();
+        scenario.scheduler.runFor(25);
+        assertThat(neighborStream.acceptedCount).isGreaterThanOrEqualTo(sentCount);
+        delayedFrames.forEach(Runnable::run);
+        scenario.cluster.await(move);
+        scenario.finishAndCheck();
+        assertThat(scenario.countRefusals(DataResponse.Reason.NOT_ARRIVED)).isZero();
+    }
+}
