@@ -21,6 +21,7 @@ public final class DelayMonitor {
     private final DelayWindow window = new DelayWindow();
 
     private long lastIndexSum;
+    private boolean isLogGrowing;
     private long waitStartNanos;
     private long lastWaitMs;
     private boolean isWaiting;
@@ -38,7 +39,12 @@ public final class DelayMonitor {
         return isStalled() ? new Delay(waitMs, waitMs) : window.getDelay();
     }
 
-    public boolean isStalled() {
+    /** Returns whether the logs have grown since the previous tick, or are stalled. */
+    public boolean isActive() {
+        return isLogGrowing || isStalled();
+    }
+
+    private boolean isStalled() {
         return getWaitMs() >= MIN_STALL_MS;
     }
 
@@ -66,8 +72,9 @@ public final class DelayMonitor {
         for (ShardLog log : store.listLogs()) {
             indexSum += log.getIndex().getLastIndex();
         }
+        isLogGrowing = indexSum != lastIndexSum;
         for (int count = 0; count < DelayWindow.SAMPLES_PER_TICK; count++) {
-            if (indexSum == lastIndexSum) {
+            if (!isLogGrowing) {
                 takeSample(loop.getNanoTime());
             } else {
                 // Ticks fall into step with periodic stalls, such as those of a CPU quota. An idle loop saves these

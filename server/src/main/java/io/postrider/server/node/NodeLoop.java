@@ -245,8 +245,10 @@ final class NodeLoop implements HostListener {
 
     @Override
     public void onTick(long tickNumber) {
-        if (tickNumber % ShardSupervisor.TICKS_PER_CHECK == 0
-                || getHost().getDelayMonitor().isStalled()) {
+        if (getHost().getDelayMonitor().isActive()) {
+            supervisors.values().forEach(ShardSupervisor::resignIfSlow);
+        }
+        if (tickNumber % ShardSupervisor.TICKS_PER_CHECK == 0) {
             List.copyOf(supervisors.values()).forEach(ShardSupervisor::runPeriodicCheck);
         }
     }

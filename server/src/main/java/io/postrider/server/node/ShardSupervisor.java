@@ -106,9 +106,7 @@ final class ShardSupervisor {
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
         observeLeader();
-        if (shard.isLeader()) {
-            slowLeaderCheck.resignIfSlow();
-        }
+
         if (isPlanReached
                 && waitReason.isEmpty()
                 && replica.isConnected()
@@ -116,6 +114,12 @@ final class ShardSupervisor {
             leaderlessAge.restart();
         } else if (!isClosed && checkIntervalMs >= MAX_CHECK_INTERVAL_MS) {
             runCheck();
+        }
+    }
+
+    void resignIfSlow() {
+        if (shard.isLeader()) {
+            slowLeaderCheck.resignIfSlow();
         }
     }
 
