@@ -183,7 +183,7 @@ const methods = {
   detachGroup: (...values) => addControlEffect('detachGroup', values),
 };
 
-export const context = {
+const accessors = {
   get briefcase() {
     return task.slot.briefcase;
   },
@@ -204,6 +204,9 @@ export const context = {
     return { ...task.location };
   },
 };
+
+// V8 stores a literal with accessors as a hash table, and could then not inline them.
+export const context = Object.defineProperties({}, Object.getOwnPropertyDescriptors(accessors));
 
 for (const { get, set } of Object.values(Object.getOwnPropertyDescriptors(context))) [get, set].forEach(Object.freeze);
 for (const [name, method] of Object.entries(methods))
