@@ -118,13 +118,8 @@ declare function openSender(nameOrOptions?: string | SenderOptions | null, optio
 /**
  * Opens a durable cursor for reading a mailbox's messages.
  * A new subscription starts after the last accepted message; an existing one, after its last acknowledged offset.
- * Devices cannot use an operator's subscription. To create one for a device, set `owner` to its token's name, such as 'device'.
  */
-declare function openSubscription(
-  mailbox: string,
-  name: string,
-  options?: { owner?: string } & CallOptions,
-): Subscription;
+declare function openSubscription(mailbox: string, name: string, options?: CallOptions): Subscription;
 
 // #endregion
 // #region Device tokens
@@ -158,23 +153,8 @@ declare function revokeTokens(
   options?: CallOptions,
 ): { tokenCount: number; unconfirmedNodes: string[] };
 
-/** Globs of the mailboxes to which a device may send or subscribe. */
-interface TokenPatterns {
-  send?: string | string[];
-  subscribe?: string | string[];
-}
-
 // #endregion
 // #region Results
-
-/** A device token. Its `name` owns the device's senders and subscriptions. */
-interface TokenInfo {
-  id: string;
-  name: string;
-  send: string[];
-  subscribe: string[];
-  issuedAtMs: number;
-}
 
 /**
  * Waits until all accepted messages are handled and their effects delivered.
@@ -278,6 +258,21 @@ declare function sleep(ms: number): void;
 declare function help(topic?: string | Function): void;
 
 // #endregion
+
+/** Globs of the mailboxes to which a device may send or subscribe. */
+interface TokenPatterns {
+  send?: string | string[];
+  subscribe?: string | string[];
+}
+
+/** A device token. Its `name` owns the device's senders and subscriptions. */
+interface TokenInfo {
+  id: string;
+  name: string;
+  send: string[];
+  subscribe: string[];
+  issuedAtMs: number;
+}
 
 /** The command-line arguments after the script's file name. */
 declare const args: string[];

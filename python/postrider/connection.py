@@ -24,7 +24,8 @@ _CHUNK_BYTES = 256 << 10
 _INITIAL_UPLOAD_RATE = 4e6
 # The duration of a smaller request says little about the link.
 _MIN_SAMPLE_BYTES = 16 << 10
-_DISCOVERY_INTERVAL_SECONDS = 15
+_INITIAL_DISCOVERY_INTERVAL_SECONDS = 5.0
+_DISCOVERY_ATTEMPT_COUNT = 3
 
 
 def compute_retry_delay(failure_count: int) -> float:
@@ -123,11 +124,13 @@ class ConnectionPool:
         """Returns the bytes per second of the last large request, or 0."""
         return self._upload_rate
 
-    def discover_nodes(self) -> None:
-        """Every response lists nodes, so only an idle client needs a request for that."""
-        if time.monotonic() - self._response_time > _DISCOVERY_INTERVAL_SECONDS / 2:
-            with suppress(PostriderError):
-                self.call_once("GET", "/v1/nodes", {})
+    def discover_nodes(self, interval_seconds: float) -> float:
+        """Returns the next interval. Every response lists nodes, so only an idle client makes a request."""
+        if time.monotonic() - self._response_time > interval_seconds / 2:
+            for _ in range(_DISCOVERY_ATTEMPT_COUNT):
+                with suppress(PostriderError):
+                    return self.call_once("GET", "/v1/nodes", {})["pollIntervalMs"] / 1000
+        return interval_seconds
 
     def close(self) -> None:
         self._closed.set()
@@ -180,6 +183,7 @@ class ConnectionPool:
 
 
 def _run_discovery(reference: "weakref.ref[ConnectionPool]", closed: threading.Event) -> None:
-    while not closed.wait(_DISCOVERY_INTERVAL_SECONDS) and (pool := reference()):
-        pool.discover_nodes()
+    interval_seconds = _INITIAL_DISCOVERY_INTERVAL_SECONDS
+    while not closed.wait(interval_seconds) and (pool := reference()):
+        interval_seconds = pool.discover_nodes(interval_seconds)
         del pool  # A client that was never closed must remain collectable.

@@ -145,7 +145,7 @@ paths:
       summary: Get the addresses of a few active nodes
       description: Each successful response of a device endpoint also has them, in the header Postrider-Nodes.
       responses:
-        "200": { description: "An object with addresses, each as HOST:PORT." }
+        "200": { description: "An object with addresses, each as HOST:PORT, and pollIntervalMs for an idle client." }
         default: { $ref: "#/components/responses/Error" }
   /v1/briefcase:
     get:

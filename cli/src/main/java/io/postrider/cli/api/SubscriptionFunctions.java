@@ -3,10 +3,8 @@ package io.postrider.cli.api;
 import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
-import io.postrider.cli.runtime.Options;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.server.view.Views;
-import java.util.Objects;
 import org.graalvm.polyglot.Value;
 
 /** {@code openSubscription} and the methods of its result. */
@@ -19,11 +17,9 @@ final class SubscriptionFunctions {
         globals.defineFunction("openSubscription", call -> {
             String mailbox = call.getName(0, "mailbox");
             String name = call.getString(1, "name");
-            Options options = call.getOptions(2, "owner");
-            String owner = Objects.requireNonNullElse(options.findString("owner"), "");
             return createObject(
                     call.getRuntime(),
-                    call.runOperation(options, client -> client.openSubscription(mailbox, name, owner)));
+                    call.runOperation(call.getOptions(2), client -> client.openSubscription(mailbox, name)));
         });
     }
 

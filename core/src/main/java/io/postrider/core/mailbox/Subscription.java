@@ -5,15 +5,26 @@ package io.postrider.core.mailbox;
  *
  * @param owner the name of the principal that created it; empty from format 1 until it is opened again
  * @param openedAtOffset the end of the inbox at its creation
+ * @param reader the name of the principal that read it first, or empty. An operator may create a subscription for a device.
  */
 public record Subscription(
-        String name, long cursor, boolean temporary, int idleMinutes, String owner, long openedAtOffset) {
+        String name,
+        long cursor,
+        boolean temporary,
+        int idleMinutes,
+        String owner,
+        long openedAtOffset,
+        String reader) {
     public Subscription withCursor(long newCursor, int newIdleMinutes) {
-        return new Subscription(name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset);
+        return new Subscription(name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset, reader);
     }
 
     public Subscription withOwner(String newOwner) {
-        return new Subscription(name, cursor, temporary, idleMinutes, newOwner, openedAtOffset);
+        return new Subscription(name, cursor, temporary, idleMinutes, newOwner, openedAtOffset, reader);
+    }
+
+    public Subscription withReader(String newReader) {
+        return new Subscription(name, cursor, temporary, idleMinutes, owner, openedAtOffset, newReader);
     }
 
     /** In format 1 a subscription kept the retained messages from the first group, and its logs must replay that way. */

@@ -22,6 +22,7 @@ class SubscriptionApplierTest {
         for (int count = 0; count < 2; count++) {
             shard.execute(1, new Operation.OpenSubscription("second", false, "device"));
         }
+        shard.execute(1, new Operation.Acknowledge("second", -1, "device"));
         assertThat(attachGroup()).isOne();
     }
 
@@ -50,12 +51,14 @@ class SubscriptionApplierTest {
     }
 
     @Test
-    void subscriptionOfFormat1BelongsToItsNextReader() {
+    void subscriptionOfFormat1KeepsItsReaderAndBelongsToItsNextOpener() {
         shard.append(1, 1, 3);
         openSubscription("");
         shard.execute(1, new Operation.Acknowledge("reader", 0, "device"));
         openSubscription("operator");
-        assertThat(openSubscription("device")).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        assertThat(openSubscription("device")).isInstanceOf(OperationResult.Messages.class);
+        assertThat(shard.execute(1, new Operation.DeleteSubscription("reader", "device")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
         assertThat(attachGroup()).isOne();
     }
 

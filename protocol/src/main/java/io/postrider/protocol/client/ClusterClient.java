@@ -317,14 +317,9 @@ public class ClusterClient {
 
     /** Opens the durable cursor {@code name}, which is created if it does not exist. */
     public final CompletableFuture<Subscription> openSubscription(String mailbox, String name) {
-        return openSubscription(mailbox, name, "");
-    }
-
-    /** Lets an operator create the cursor for the device token named {@code owner}. Empty stands for the caller. */
-    public final CompletableFuture<Subscription> openSubscription(String mailbox, String name, String owner) {
         return runner.runCall("openSubscription", options, call -> {
             Arguments.checkName("subscription", name, getCachedLimits());
-            openCursor(call, mailbox, new Operation.OpenSubscription(name, false, owner));
+            openCursor(call, mailbox, new Operation.OpenSubscription(name, false));
         });
     }
 

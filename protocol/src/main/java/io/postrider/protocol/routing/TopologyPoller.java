@@ -11,15 +11,18 @@ public final class TopologyPoller {
 
     /** Polls until the router's loop stops. Call it on that loop, where {@code listener} runs after each poll. */
     public static void startPolling(Router router, Runnable listener) {
-        int intervalMs = Math.max(
-                MIN_INTERVAL_MS,
-                INTERVAL_MS_PER_NODE * router.getTopology().getSnapshot().getNodeCount());
         Backoff.scheduleWithJitter(
                 router.getLoop(),
-                intervalMs,
+                computeIntervalMs(router),
                 () -> router.getTopology().refresh(() -> {
                     listener.run();
                     startPolling(router, listener);
                 }));
+    }
+
+    public static int computeIntervalMs(Router router) {
+        return Math.max(
+                MIN_INTERVAL_MS,
+                INTERVAL_MS_PER_NODE * router.getTopology().getSnapshot().getNodeCount());
     }
 }

@@ -9,14 +9,18 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A few addresses of active nodes, which let an HTTP client outlive its seeds. Any thread may read them. */
 final class NodeSample {
     private static final int MAX_NODE_COUNT = 6;
 
     private final Router router;
-    private final CompletableFuture<Void> firstSample = new CompletableFuture<>();
     private volatile List<String> addresses = List.of();
+    private long sampledAtNs;
+
+    /** An idle client asks again after {@code pollIntervalMs}. */
+    record Listing(List<String> addresses, int pollIntervalMs) {}
 
     /** Call it on the router's loop. */
     NodeSample(Router router) {
@@ -29,9 +33,21 @@ final class NodeSample {
         return addresses;
     }
 
-    List<String> awaitAddresses() {
-        firstSample.join();
-        return addresses;
+    /** Returns a sample that is at most a second old. */
+    CompletableFuture<Listing> listNodes() {
+        CompletableFuture<Listing> result = new CompletableFuture<>();
+        Runnable complete = () -> result.complete(new Listing(addresses, TopologyPoller.computeIntervalMs(router) / 2));
+        router.getLoop().execute(() -> {
+            if (!addresses.isEmpty() && router.getLoop().getNanoTime() - sampledAtNs < TimeUnit.SECONDS.toNanos(1)) {
+                complete.run();
+            } else {
+                router.getTopology().refresh(() -> {
+                    sampleNodes();
+                    complete.run();
+                });
+            }
+        });
+        return result;
     }
 
     private void sampleNodes() {
@@ -45,6 +61,6 @@ final class NodeSample {
                 .map(node ->
                         Addresses.formatAddress(node.info().host(), node.info().port()))
                 .toList();
-        firstSample.complete(null);
+        sampledAtNs = router.getLoop().getNanoTime();
     }
 }

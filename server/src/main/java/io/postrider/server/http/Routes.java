@@ -45,7 +45,7 @@ final class Routes {
     Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, int maxRequestBytes) {
         authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
-        addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> () -> Map.of("addresses", nodes.awaitAddresses()));
+        addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> nodes.listNodes()::join);
         SendingEndpoints sending = new SendingEndpoints(gateway, new TokenSigner(cluster), maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
         addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));

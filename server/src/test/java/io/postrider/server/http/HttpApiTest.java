@@ -99,15 +99,19 @@ class HttpApiTest {
         cluster.client.sendMessage("http/alerts", 1).join();
         Subscription pager =
                 cluster.client.openSubscription("http/alerts", "pager").join();
-        cluster.client.openSubscription("http/alerts", "display", "device").join();
+        cluster.client.openSubscription("http/alerts", "display").join();
+        assertThat(pager.poll(60_000).join()).hasSize(1);
+        // This follows the first poll's claim in the log.
+        cluster.client.sendMessage("http/alerts", 2).join();
         for (String requestLine : List.of(
                 "POST /v1/subscriptions", "POST /v1/subscriptions/acknowledgements", "DELETE /v1/subscriptions")) {
             String request = requestLine + "?mailbox=http/alerts&offset=0&name=";
             assertError(callAsDevice(request + "pager", ""), 403, "belongs to 'operator'");
-            assertThat(callAsDevice(request + "display", "").status()).isEqualTo(200);
+            assertThat(callAsDevice(request + "display", "").status())
+                    .isEqualTo(requestLine.startsWith("DELETE") ? 403 : 200);
         }
         try (PostriderClient device = PostriderClient.connect(cluster.file.withRole(Role.DEVICE))) {
-            assertThatThrownBy(device.openSubscription("http/alerts", "pager", "operator")::join)
+            assertThatThrownBy(device.openSubscription("http/alerts", "pager")::join)
                     .hasMessageContaining("belongs to 'operator'");
         }
         assertThat(pager.poll(60_000).join()).hasSize(1);
