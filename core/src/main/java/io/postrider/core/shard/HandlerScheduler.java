@@ -270,7 +270,13 @@ final class HandlerScheduler {
                     : 64;
         }
         Command commit = new Command.Commit(
-                allocateRunId(group), handler, group.proposedOffset, briefcase, effects, timerChanges);
+                allocateRunId(group),
+                handler,
+                group.proposedOffset,
+                briefcase,
+                effects,
+                timerChanges,
+                outboxes.mayDeliverLocally(group.mailbox, effects));
         byteCount += 32L * timerChanges.size();
         if (effects.isEmpty() && !group.mailbox.watched) {
             leadership.entries.proposeLazily(commit, byteCount);

@@ -41,6 +41,7 @@ final class MessagePredictor {
             }
             case Command.ApplyOperation apply ->
                 apply.group().items().forEach(item -> suspendPredictions(item.mailboxId()));
+            case Command.Commit commit when commit.deliversLocally() -> suspendDestinations(commit);
             case Command.Tick tick -> suspendPredictions(tick.mailboxId());
             case Command.Depart depart -> suspendPredictions(depart.mailboxId());
             default -> {}
@@ -69,6 +70,17 @@ final class MessagePredictor {
 
     private void suspendPredictions(long mailboxId) {
         suspendPredictions(leadership.state.findMailbox(mailboxId));
+    }
+
+    private void suspendDestinations(Command.Commit commit) {
+        Mailbox source = leadership.state.findMailbox(commit.run().mailboxId());
+        for (int index = 0; source != null && index < commit.effects().size(); index++) {
+            Mailbox destination =
+                    leadership.state.findDestination(source, commit.effects().get(index));
+            if (destination != null) {
+                suspendPredictions(destination);
+            }
+        }
     }
 
     void onMailboxAdded(Mailbox mailbox) {

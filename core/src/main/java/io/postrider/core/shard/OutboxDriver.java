@@ -82,6 +82,22 @@ final class OutboxDriver {
         }
     }
 
+    /** Returns whether some of {@code effects} are sends within the shard, and admission would refuse or hold none of those. */
+    boolean mayDeliverLocally(Mailbox mailbox, List<Effect> effects) {
+        boolean hasLocalSend = false;
+        for (int index = 0; index < effects.size(); index++) {
+            Mailbox destination = leadership.state.findDestination(mailbox, effects.get(index));
+            if (destination != null) {
+                if (!destination.moves.isEmpty()
+                        || destination.inbox.getEventCount() > leadership.growth.budget.getMaxBacklogCount(true)) {
+                    return false;
+                }
+                hasLocalSend = true;
+            }
+        }
+        return hasLocalSend && !leadership.log.isDiskFull();
+    }
+
     void onSendQueued(Mailbox mailbox, Route route) {
         if (route.sender instanceof RouteSender sender) {
             sender.addEntry(route.entries.getLast());

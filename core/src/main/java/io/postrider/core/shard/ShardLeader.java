@@ -231,6 +231,13 @@ final class ShardLeader implements ShardListener {
     }
 
     @Override
+    public void onSendDelivered(Mailbox source, Route route, Mailbox destination, int byteCount) {
+        leadership.counters.acceptedBytes += byteCount;
+        outboxes.onRouteReset(source, route);
+        scheduler.schedule(destination);
+    }
+
+    @Override
     public void onRouteReset(Mailbox mailbox, Route route) {
         outboxes.onRouteReset(mailbox, route);
     }

@@ -1,8 +1,11 @@
 package io.postrider.core.state;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
@@ -77,6 +80,30 @@ final class AppendApplier {
             }
         }
         return refusals == null ? ALL_ACCEPTED : new DataResponse.Appended(refusals);
+    }
+
+    /** Delivers the route's last entry if its destination is in this shard and has accepted all earlier ones. */
+    boolean tryDeliverLastSend(Mailbox source, Route route) {
+        Mailbox destination = state.findForUpdate(route.destinationId);
+        Outbox outbox = source.getOrCreateOutbox();
+        long sequence = route.deliveredSequence + route.entries.size();
+        if (destination == null
+                || destination.deleting
+                || !outbox.isReleased(route.entries.getLast())
+                || !destination.selectChannel(route.channelId)
+                || destination.getSelectedSequence() != sequence - 1
+                || isBacklogFull(destination)) {
+            return false;
+        }
+        byte[] body = ((Effect.Send) route.entries.getLast().effect()).body();
+        while (!route.entries.isEmpty()) {
+            outbox.completeSend(route);
+        }
+        destination.acceptMessage(state.timeMs, sequence, body, 0, body.length);
+        destination.recordChannelChange(route.channelId);
+        state.listener.onSendDelivered(source, route, destination, body.length);
+        state.listener.onMessagesAccepted(destination, 1);
+        return true;
     }
 
     private @Nullable RunRefusal applyRun(

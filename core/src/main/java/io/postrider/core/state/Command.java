@@ -112,6 +112,7 @@ public sealed interface Command {
      * Consumes the events below {@code nextOffset}, changes the briefcase and releases the effects, all or nothing.
      *
      * @param handler the lifecycle handler that ran, or {@code MESSAGE} after events of any kind
+     * @param deliversLocally whether a mailbox of this shard accepts a send at once, if it is the next one of its channel
      */
     @Tag(11)
     record Commit(
@@ -120,7 +121,8 @@ public sealed interface Command {
             long nextOffset,
             @Nullable BriefcaseChange briefcase,
             List<Effect> effects,
-            List<TimerChange> timers)
+            List<TimerChange> timers,
+            boolean deliversLocally)
             implements RunCommand {}
 
     /** Counts the last failed attempt at the message at the cursor, which becomes a dead letter. Later commits stay valid. */

@@ -24,7 +24,7 @@ public final class CommandApplier {
         this.state = state;
         groups = new GroupLifecycle(state);
         appends = new AppendApplier(state, groups);
-        commits = new CommitApplier(state, groups);
+        commits = new CommitApplier(state, groups, appends);
         outboxes = new OutboxApplier(state);
         moves = new MoveApplier(state);
         operations = new OperationApplier(state, groups, moves, outboxes);

@@ -20,11 +20,13 @@ final class CommitApplier {
 
     private final ShardState state;
     private final GroupLifecycle groups;
+    private final AppendApplier appends;
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList commitIds = new LongArrayList();
     private final LongArrayList outboxIds = new LongArrayList();
 
-    CommitApplier(ShardState state, GroupLifecycle groups) {
+    CommitApplier(ShardState state, GroupLifecycle groups, AppendApplier appends) {
+        this.appends = appends;
         this.state = state;
         this.groups = groups;
     }
@@ -93,14 +95,14 @@ final class CommitApplier {
             groups.completeStep(group, commit.handler());
         }
         for (int index = 0; index < commit.effects().size(); index++) {
-            applyEffect(group, causeOffset, commit.effects().get(index));
+            applyEffect(group, causeOffset, commit.effects().get(index), commit.deliversLocally());
         }
         if (commit.handler() == Handler.DETACH) {
             groups.completeStep(group, Handler.DETACH);
         }
     }
 
-    private void applyEffect(Group group, long causeOffset, Effect effect) {
+    private void applyEffect(Group group, long causeOffset, Effect effect, boolean deliversLocally) {
         Mailbox mailbox = group.mailbox;
         switch (effect) {
             case Effect.SetTimer timer ->
@@ -116,7 +118,7 @@ final class CommitApplier {
                                 SHARD_LOG_BYTES / state.getMailboxes().size());
             default -> {
                 Route route = mailbox.getOrCreateOutbox().add(causeOffset, group.getName(), effect);
-                if (route != null) {
+                if (route != null && !(deliversLocally && appends.tryDeliverLastSend(mailbox, route))) {
                     state.listener.onSendQueued(mailbox, route);
                 }
             }

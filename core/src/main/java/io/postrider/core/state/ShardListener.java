@@ -40,6 +40,9 @@ public interface ShardListener {
     /** The last entry of the route is new. */
     default void onSendQueued(Mailbox mailbox, Route route) {}
 
+    /** A commit has delivered a send of {@code byteCount} bytes within the shard. The route has no entries. */
+    default void onSendDelivered(Mailbox source, Route route, Mailbox destination, int byteCount) {}
+
     /** The route got or lost its channel, or was removed. */
     default void onRouteReset(Mailbox mailbox, Route route) {}
 

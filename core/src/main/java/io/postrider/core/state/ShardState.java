@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
@@ -75,6 +76,14 @@ public final class ShardState {
 
     public @Nullable Mailbox findMailbox(long mailboxId) {
         return mailboxes.get(mailboxId);
+    }
+
+    /** Returns the mailbox of this shard to which {@code effect} sends, if {@code source} has a channel to it. */
+    public @Nullable Mailbox findDestination(Mailbox source, Effect effect) {
+        Route route = source.outbox != null && effect instanceof Effect.Send send
+                ? source.outbox.findRoute(send.mailbox())
+                : null;
+        return route == null ? null : findMailbox(route.destinationId);
     }
 
     public @Nullable MailboxLocation findHint(long mailboxId) {

@@ -95,7 +95,8 @@ final class ShardFixture implements PageAllocator {
                 nextOffset,
                 new BriefcaseChange.Whole(new byte[] {(byte) nextOffset}),
                 List.of(effects),
-                List.of()));
+                List.of(),
+                false));
     }
 
     byte[] encodeSnapshot() {

@@ -3,6 +3,7 @@ package io.postrider.simulator.history;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.Route;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
@@ -102,6 +103,13 @@ public final class ShadowShard implements ShardListener {
     @Override
     public void onMessagesAccepted(Mailbox mailbox, int messageCount) {
         recordEvents(mailbox);
+    }
+
+    @Override
+    public void onSendDelivered(Mailbox source, Route route, Mailbox destination, int byteCount) {
+        for (Group group : source.groups) {
+            recordRuns(group);
+        }
     }
 
     @Override

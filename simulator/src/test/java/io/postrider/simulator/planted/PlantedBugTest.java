@@ -112,6 +112,15 @@ class PlantedBugTest {
     }
 
     @Test
+    void localDeliveryAheadOfEarlierSendsViolatesP2() throws Exception {
+        Patch patch =
+                new Patch("core.state.AppendApplier", "destination.getSelectedSequence() != sequence - 1", "false");
+        assertThat(findViolation("random seeds", "P2", List.of(patch)))
+                .startsWith("P2")
+                .contains("was accepted, expected");
+    }
+
+    @Test
     void abortAfterDepartureViolatesP4() throws Exception {
         List<Patch> patches = List.of(
                 new Patch(

@@ -2,10 +2,14 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +44,41 @@ class SerialEntriesTest {
                     .isEqualTo(firstIndex + 1);
         }
         scenario.finishAndCheck();
+    }
+
+    @Test
+    void outputWithinTheShardSharesThatEntry() {
+        scenario.moveMailbox("alerts", scenario.getMachine(0));
+        for (int count = 1; count <= MESSAGE_COUNT; count++) {
+            scenario.scheduler.runFor(100);
+            long firstIndex = scenario.history.getShadow(rig.shardId).getAppliedIndex();
+            probe.sendMessage(stream);
+            scenario.scheduler.runFor(100);
+            assertThat(alerts.events).hasSize(MESSAGE_COUNT + count);
+            assertThat(scenario.history.getShadow(rig.shardId).getAppliedIndex())
+                    .isEqualTo(firstIndex + 1);
+        }
+        scenario.moveMailbox("alerts", scenario.getMachine(2));
+        probe.sendMessage(stream);
+        probe.waitForOutputs();
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void sendWithinTheShardWaitsForAnEarlierControlEffect() {
+        scenario.moveMailbox("alerts", scenario.getMachine(0));
+        scenario.cluster.await(
+                scenario.operator.attachGroup(Selector.of("alerts"), HandlerRuntime.defineGroup("first", "version 1")));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().mailbox().equals("rig")) {
+                run.emitEffect(
+                        new Effect.AttachGroups("alerts", List.of(HandlerRuntime.defineGroup("second", "version 1"))));
+                scenario.history.emitMessage(run, "alerts", 20);
+            }
+        });
+        scenario.sendMessages(stream, 1);
+        scenario.finishAndCheck();
+        assertThat(alerts.getGroup("second").countRuns(Handler.MESSAGE)).isOne();
     }
 
     @Test
