@@ -142,6 +142,6 @@ class AccessScenario(ClusterTestCase):
                       ctx.createMailbox('other', { groups: body });
                     } }) });
                     sendMessage('driver', tally);
-                    waitUntilHandled('driver', { onSuspended: 'report' });
+                    waitUntilHandled('driver', { onUndelivered: 'report' });
                     listMailboxes().flatMap(({ groups }) => groups.map(({ name }) => name))"""
         self.assertEqual(console.run_script(script), ["counter", "driver"])
