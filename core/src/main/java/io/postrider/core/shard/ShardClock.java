@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.state.Command;
 import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.state.ShardState;
 
@@ -27,10 +28,12 @@ final class ShardClock {
     private long confirmedMs;
 
     private long oldestQueuedMs = Long.MAX_VALUE;
-    private long lastDelayEndMs;
+    private long probeStartMs = Long.MAX_VALUE;
+private long lastDelayEndMs;
     private long acceptedMessageCount;
     private long lastMessageMs;
-    private boolean isPauseCheckScheduled;
+    private boolean arePauseChecksEnabled;
+private boolean isPauseCheckScheduled;
 
     /** A decaying maximum of the time between entries with messages. */
     private long messageGapMs;
@@ -63,7 +66,7 @@ final class ShardClock {
 
     /** Returns the watermark that an entry would give if it applied at once. */
     long predictWatermarkMs(long nowMs) {
-        return hold.limitTime(Math.min(nowMs, oldestQueuedMs));
+        return hold.limitTime(Math.min(nowMs, Math.min(oldestQueuedMs, probeStartMs)));
     }
 
     TimerHold getHold() {
@@ -82,9 +85,14 @@ final class ShardClock {
         }
     }
 
-    /** Notices pauses of the process while messages arrive. A shard without timers may forward to one that has some. */
+    /** Needed once the shard has a timer, or sends to a mailbox that may have one. */
+void enablePauseChecks() {
+arePauseChecksEnabled = true;
+}
+
+/** Notices pauses and isolation while messages arrive. */
     private void schedulePauseCheck() {
-        if (isPauseCheckScheduled) {
+        if (isPauseCheckScheduled || !arePauseChecksEnabled) {
             return;
         }
         isPauseCheckScheduled = true;
@@ -93,17 +101,17 @@ final class ShardClock {
         leadership.schedule(sleepMs, () -> {
             isPauseCheckScheduled = false;
             recordDelay(wakeMs);
-            if (wakeMs - lastMessageMs < messageGapMs) {
-                schedulePauseCheck();
-            }
+            if (wakeMs - lastMessageMs < TOLERATED_DELAY_MS / 2 + 2 * messageGapMs) {
+schedulePauseCheck();
+} else if (probeStartMs == Long.MAX_VALUE) {
+// The messages have stopped. Only an entry can show whether this leader is isolated.
+probeStartMs = wakeMs;
+leadership.propose(new Command.AdvanceClock(), 0, _ -> probeStartMs = Long.MAX_VALUE);
+}
         });
     }
 
-    /** Returns whether a stream of messages has just stopped. Only an entry can show whether this leader is isolated. */
-    boolean hasTrafficStopped(long nowMs) {
-        return lastMessageMs == leadership.state.clockMs
-                && nowMs - lastMessageMs > TOLERATED_DELAY_MS / 2 + 2 * messageGapMs;
-    }
+    
 
     /** Sets the arrival time of the oldest batch that awaits admission, or {@link Long#MAX_VALUE} if none does. */
     void setOldestQueuedMs(long arrivalMs) {

@@ -52,7 +52,8 @@ final class TimerDriver {
 
     /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
     List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs) {
-        List<Effect> otherEffects = List.of();
+        clock.enablePauseChecks();
+List<Effect> otherEffects = List.of();
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
             if (effect instanceof Effect.SetTimer timer) {
@@ -167,7 +168,8 @@ final class TimerDriver {
         long remainingMs = Math.max(1, targetMs - nowMs);
         long sleepMs = Math.min(remainingMs, Math.clamp(remainingMs / 4, MIN_SLEEP_STEP_MS, CLOCK_ENTRY_INTERVAL_MS));
         if (nowMs + sleepMs < wakeMs) {
-            wake.cancel();
+            clock.enablePauseChecks();
+wake.cancel();
             wakeMs = nowMs + sleepMs;
             wake = leadership.schedule(sleepMs, this::wakeGroups);
         }
@@ -197,7 +199,7 @@ final class TimerDriver {
             entryMs = clock.getHold().findReleaseMs(clock.getConfirmedMs());
         }
         boolean isClockStale = sleepingGroups.getFirstWakeMs() != Long.MAX_VALUE
-                && (nowMs - leadership.state.clockMs > CLOCK_ENTRY_INTERVAL_MS / 2 || clock.hasTrafficStopped(nowMs));
+                && nowMs - leadership.state.clockMs > CLOCK_ENTRY_INTERVAL_MS / 2;
         if (!awaitsEntry && (entryMs <= nowMs || isClockStale)) {
             awaitsEntry = true;
             leadership.proposeLazily(new Command.AdvanceClock());
