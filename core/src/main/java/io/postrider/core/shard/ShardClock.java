@@ -1,7 +1,7 @@
 package io.postrider.core.shard;
 
-import io.postrider.core.state.Command;
 import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
 
 /**
@@ -29,11 +29,11 @@ final class ShardClock {
 
     private long oldestQueuedMs = Long.MAX_VALUE;
     private long probeStartMs = Long.MAX_VALUE;
-private long lastDelayEndMs;
+    private long lastDelayEndMs;
     private long acceptedMessageCount;
     private long lastMessageMs;
     private boolean arePauseChecksEnabled;
-private boolean isPauseCheckScheduled;
+    private boolean isPauseCheckScheduled;
 
     /** A decaying maximum of the time between entries with messages. */
     private long messageGapMs;
@@ -86,11 +86,11 @@ private boolean isPauseCheckScheduled;
     }
 
     /** Needed once the shard has a timer, or sends to a mailbox that may have one. */
-void enablePauseChecks() {
-arePauseChecksEnabled = true;
-}
+    void enablePauseChecks() {
+        arePauseChecksEnabled = true;
+    }
 
-/** Notices pauses and isolation while messages arrive. */
+    /** Notices pauses and isolation while messages arrive. */
     private void schedulePauseCheck() {
         if (isPauseCheckScheduled || !arePauseChecksEnabled) {
             return;
@@ -102,16 +102,14 @@ arePauseChecksEnabled = true;
             isPauseCheckScheduled = false;
             recordDelay(wakeMs);
             if (wakeMs - lastMessageMs < TOLERATED_DELAY_MS / 2 + 2 * messageGapMs) {
-schedulePauseCheck();
-} else if (probeStartMs == Long.MAX_VALUE) {
-// The messages have stopped. Only an entry can show whether this leader is isolated.
-probeStartMs = wakeMs;
-leadership.propose(new Command.AdvanceClock(), 0, _ -> probeStartMs = Long.MAX_VALUE);
-}
+                schedulePauseCheck();
+            } else if (probeStartMs == Long.MAX_VALUE) {
+                // The messages have stopped. Only an entry can show whether this leader is isolated.
+                probeStartMs = wakeMs;
+                leadership.propose(new Command.AdvanceClock(), 0, _ -> probeStartMs = Long.MAX_VALUE);
+            }
         });
     }
-
-    
 
     /** Sets the arrival time of the oldest batch that awaits admission, or {@link Long#MAX_VALUE} if none does. */
     void setOldestQueuedMs(long arrivalMs) {

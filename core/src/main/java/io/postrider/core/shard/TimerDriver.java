@@ -53,7 +53,7 @@ final class TimerDriver {
     /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
     List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs) {
         clock.enablePauseChecks();
-List<Effect> otherEffects = List.of();
+        List<Effect> otherEffects = List.of();
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
             if (effect instanceof Effect.SetTimer timer) {
@@ -169,7 +169,7 @@ List<Effect> otherEffects = List.of();
         long sleepMs = Math.min(remainingMs, Math.clamp(remainingMs / 4, MIN_SLEEP_STEP_MS, CLOCK_ENTRY_INTERVAL_MS));
         if (nowMs + sleepMs < wakeMs) {
             clock.enablePauseChecks();
-wake.cancel();
+            wake.cancel();
             wakeMs = nowMs + sleepMs;
             wake = leadership.schedule(sleepMs, this::wakeGroups);
         }

@@ -1,0 +1,32 @@
+# Dead letters and replacements that do not wait
+
+## Speed of dead letters
+
+A failing message cost four replication round trips: the commit of the earlier runs, and three attempts. After each, the
+scheduler waited for the log, because it could load only the committed briefcase.
+
+Retrying inside the worker would need the fewest round trips, but every engine would implement it. Instead the leader keeps the
+unapplied changes of groups with `onError: 'deadLetter'`, and loads the proposed briefcase.
+
+One mailbox, 50,000 messages of which 1% fail, three nodes on six cores of a loaded machine:
+
+| Version | Messages/s, first run on a new cluster | Later runs |
+|---|---|---|
+| 0.4.0 | 8,400-27,400 | 14,700-15,300 |
+| No wait for the log | 44,200-69,000 | Not measured |
+| Also: the first failure counts as an attempt, and the next task has at most 256 messages | 28,300 (beside 8,400 for 0.4.0) | 96,300-98,000 |
+
+A dead letter still takes four batches, so the rate falls when other groups make batches long.
+
+## Their space
+
+Dead letters shared the limit and the quota of outboxes, so one group with a mistyped destination paused 20,000 healthy groups.
+Counting them by group was not enough: they do not drain, and would keep every outbox at its minimum share. They have their own quota.
+
+## Replacing at the cursor
+
+`immediate` is an option, because by default a script must know which code handles the messages that it sent before the call.
+
+Restarting the group at its cursor would give up to 2 s of handled but uncommitted messages to the new code, so the result would
+depend on commit timing. Completed runs therefore commit first, and only a run outside the shared lane is abandoned.
+600 looping groups were repaired in 69, 140 and 286 ms. In 0.4.0 none was after 44 s.
