@@ -20,7 +20,7 @@ ATTEMPT_TIMEOUT_MS = 2000
 _SILENCE_SECONDS = 3.0
 # Applies once a node has answered in half this time. After a false alarm, the retry gets the longer time again.
 _FAST_NODE_SILENCE_SECONDS = 0.5
-_CHUNK_BYTES = 256 << 10
+_MIN_CHUNK_BYTES = 256 << 10
 _INITIAL_UPLOAD_RATE = 4e6
 # The duration of a smaller request says little about the link.
 _MIN_SAMPLE_BYTES = 16 << 10
@@ -78,7 +78,9 @@ class ConnectionPool:
             assert connection.sock is not None
             connection.sock.settimeout(query["timeoutMs"] / 1000 + silence_seconds + upload_seconds)
             # The timeout applies to each write as a whole, so only small writes make it a timeout on progress.
-            chunks = (content[index : index + _CHUNK_BYTES] for index in range(0, len(content), _CHUNK_BYTES))
+            # A fast link gets one write, because each has to take the interpreter lock again.
+            chunk_bytes = max(_MIN_CHUNK_BYTES, int(self._upload_rate))
+            chunks = (content[index : index + chunk_bytes] for index in range(0, len(content), chunk_bytes))
             headers = self._headers | {"Content-Length": str(len(content))}
             connection.request(method, f"{path}?{urlencode(query)}", chunks, headers)
             on_sent()
