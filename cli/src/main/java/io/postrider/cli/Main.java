@@ -60,14 +60,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        // Building the parsers of the other commands would take half of the start-up time.
-        List<Class<?>> namedTypes = COMMAND_TYPES.stream()
-                .filter(type -> arguments.length > 0
-                        && type != CommandLine.HelpCommand.class
-                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+        System.exit(createCommandLine(arguments.length > 0 ? arguments[0] : "").execute(arguments));
+    }
+
+    /** Omits the commands that {@code commandName} does not need, whose parsers would take half of the start-up time. */
+    static CommandLine createCommandLine(String commandName) {
+        List<Class<?>> types = COMMAND_TYPES.stream()
+                .filter(type -> type != CommandLine.HelpCommand.class)
+                .filter(type -> type.getAnnotation(Command.class).name().equals(commandName)
+                        // 'bench machine' executes 'node'.
+                        || (type == NodeCommand.class && commandName.equals("bench")))
                 .toList();
-        System.exit(createCommandLine(namedTypes.isEmpty() ? COMMAND_TYPES : namedTypes)
-                .execute(arguments));
+        return createCommandLine(types.isEmpty() ? COMMAND_TYPES : types);
     }
 
     /** Returns the parser, which reports each error in one line unless {@code POSTRIDER_DEBUG} is set. */
