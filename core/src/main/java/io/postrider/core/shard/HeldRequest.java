@@ -109,13 +109,13 @@ final class HeldRequest {
     }
 
     /** Starts the countdown to the answer, after every item has been evaluated once. */
-    void hold() {
+    void hold(int longHoldMs) {
         holding = true;
         limitHold(items.stream()
                 .filter(item -> item.finished)
                 .mapToLong(Item::getHoldAfterResultMs)
                 .min()
-                .orElse(MAX_HOLD_MS));
+                .orElse(Math.max(MAX_HOLD_MS, longHoldMs)));
     }
 
     private void limitHold(long maxHoldMs) {

@@ -38,7 +38,7 @@ final class OperationServer {
         Runnable onStepDone = () -> {
             if (--remainingStepCount[0] == 0 && !leadership.hasEnded()) {
                 call.items.forEach(this::evaluateItem);
-                call.hold();
+                call.hold(request.getLongHoldMs());
             }
         };
         boolean needsBarrier = false;

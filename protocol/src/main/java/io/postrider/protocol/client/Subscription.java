@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Subscription {
     private static final int FETCH_BYTES = 1 << 20;
     private static final int TAIL_ACKNOWLEDGE_DELAY_MS = 200;
+
+    /** About five seconds. Polls then wait longer, which saves packets but delays the discovery of a frozen leader. */
+    private static final int IDLE_RESPONSE_COUNT = 20;
+
     private static final long MAX_POLL_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
     private final Router router;
@@ -46,6 +50,7 @@ public final class Subscription {
     private int bufferedBytes;
     private long nextOffset;
     private long lastResponseAtNs;
+    private int emptyResponseCount;
     private @Nullable OperationCall fetch;
     private @Nullable OperationCall readerClaim;
     private @Nullable Cancellable tailTimer;
@@ -146,7 +151,8 @@ public final class Subscription {
         }
         if (fetch == null && failure == null && bufferedBytes < FETCH_BYTES) {
             lastResponseAtNs = router.getLoop().getNanoTime();
-            fetch = executeOperation(new Operation.Poll(name, nextOffset, FETCH_BYTES), new FetchCallback());
+            int longHoldMs = emptyResponseCount < IDLE_RESPONSE_COUNT ? 0 : Operation.Poll.MAX_LONG_HOLD_MS;
+fetch = executeOperation(new Operation.Poll(name, nextOffset, FETCH_BYTES, longHoldMs), new FetchCallback());
         }
     }
 
@@ -174,6 +180,7 @@ public final class Subscription {
         public void onResult(long mailboxId, OperationResult result) {
             location = Objects.requireNonNull(fetch).getLocation();
             fetch = null;
+            emptyResponseCount = 0;
             if (result instanceof OperationResult.Messages page) {
                 bufferMessages(page);
             } else {
@@ -185,6 +192,12 @@ public final class Subscription {
         @Override
         public void onPending(boolean advanced) {
             lastResponseAtNs = router.getLoop().getNanoTime();
+            if (++emptyResponseCount == IDLE_RESPONSE_COUNT) {
+                location = Objects.requireNonNull(fetch).getLocation();
+                fetch.cancel();
+                fetch = null;
+                deliverMessages();
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.protocol.routing;
 
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -143,11 +144,16 @@ final class ShardRoute implements LeaderTracker.Listener {
                 Math.max(2 * responseTimeMs, silenceTimeoutMs * 3 / 4), MIN_SILENCE_TIMEOUT_MS, MAX_SILENCE_TIMEOUT_MS);
     }
 
-    /** Returns for how long a call has been open without any response from the leader. */
+    /** Returns for how long a call has been open, beyond its long hold, without any response from the leader. */
     private long getSilenceMs() {
-        return calls.isEmpty()
-                ? 0
-                : Math.min(tracker.getSilenceMs(), calls.getFirst().getAgeMs());
+        long waitMs = 0;
+        for (Call call : calls) {
+            waitMs = Math.max(waitMs, call.getAgeMs() - call.longHoldMs);
+            if (call.longHoldMs == 0) {
+                break;
+            }
+        }
+        return Math.min(tracker.getSilenceMs(), waitMs);
     }
 
     private void scheduleCheck(Runnable task) {
@@ -179,6 +185,7 @@ final class ShardRoute implements LeaderTracker.Listener {
 
     private final class Call implements ShardCall {
         private final long startedAtNs = loop.getNanoTime();
+        private final int longHoldMs;
         private final RpcCaller.Exchange exchange;
         private final Consumer<Response> callback;
 
@@ -191,6 +198,7 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
+            longHoldMs = request instanceof DataRequest.Execute execute ? execute.getLongHoldMs() : 0;
 
             exchange = caller.openExchange(shardId, request, this::onResponse);
         }
@@ -201,7 +209,7 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         void transmitTo(Peer peer) {
             long timeoutMs =
-                    (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L);
+                    (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L) + longHoldMs;
             retransmitAtNs =
                     loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, MAX_RETRANSMIT_TIMEOUT_MS));
             receiver = peer;

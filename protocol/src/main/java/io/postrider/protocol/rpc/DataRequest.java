@@ -29,7 +29,13 @@ public sealed interface DataRequest extends Request {
      * while an item waits, and then reports that item as {@code Pending}.
      */
     @Tag(2)
-    record Execute(List<OperationGroup> groups) implements DataRequest {}
+    record Execute(List<OperationGroup> groups) implements DataRequest {
+        /** Returns the hold that a poll asks for, or 0. */
+        public int getLongHoldMs() {
+            return groups.size() == 1 && groups.getFirst().operation() instanceof Operation.Poll poll
+                    ? Math.clamp(poll.longHoldMs(), 0, Operation.Poll.MAX_LONG_HOLD_MS) : 0;
+        }
+    }
 
     /** Answered with {@code Reported}. */
     @Tag(3)

@@ -106,9 +106,17 @@ public sealed interface Operation {
     /**
      * Returns {@code Messages} from {@code fromOffset}, or from the cursor if that is higher. It is {@code Pending}
      * while there is none. One message may exceed {@code maxBytes}.
+     *
+     * @param longHoldMs how long the leader may hold an empty answer, or 0 for as long as any other
      */
     @Tag(16)
-    record Poll(String name, long fromOffset, int maxBytes) implements Read {}
+    record Poll(String name, long fromOffset, int maxBytes, int longHoldMs) implements Read {
+        public static final int MAX_LONG_HOLD_MS = 2000;
+
+        public Poll(String name, long fromOffset, int maxBytes) {
+            this(name, fromOffset, maxBytes, 0);
+        }
+    }
 
     /** Cumulative and inclusive. */
     @Tag(17)

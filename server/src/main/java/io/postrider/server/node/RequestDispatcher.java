@@ -1,5 +1,7 @@
 package io.postrider.server.node;
 
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
@@ -124,7 +126,17 @@ final class RequestDispatcher implements Network.Receiver {
                 && loop.getRouter().getRelay().relayRequest(request, responder)) {
             return;
         }
-        supervisor.getShard().onRequest(request, principal, responder);
+        supervisor.getShard().onRequest(request, principal, response -> responder.accept(withholdMessages(response, principal)));
+    }
+
+    /** Refuses a poll whose token was revoked while it waited. */
+    private Response withholdMessages(Response response, Principal principal) {
+        Failure revocation = agent.getControllers().checkRevocation(principal);
+        return revocation != null && response instanceof DataResponse.Executed executed
+                ? new DataResponse.Executed(executed.results().stream()
+                        .map(result -> result instanceof OperationResult.Messages page && page.records().length() > 0 ? revocation : result)
+                        .toList())
+                : response;
     }
 
     private Response createRedirect(int shardId) {

@@ -58,9 +58,12 @@ class DeviceTokenTest {
                         .readField("/channel")
                 + "}";
         try (PostriderClient device = PostriderClient.connect(tokens.createClusterFile(leaked))) {
+            var waitingPoll = device.openTail("token/commands").join().poll(30_000);
             device.sendMessage("token/rig/1", 1).join();
             assertThat(tokens.revokeTokens(List.of(leaked.token().formatId())).join())
                     .isEqualTo(new DeviceTokens.Revocation(1, List.of()));
+            cluster.client.sendMessage("token/commands", "after the revocation").join();
+            assertUnauthorized(waitingPoll, "is revoked");
             assertUnauthorized(device.sendMessage("token/rig/1", 2), "is revoked");
             assertUnauthorized(device.openSender("rig"), "is revoked");
             assertUnauthorized(device.openTail("token/commands"), "is revoked");
