@@ -152,7 +152,8 @@ public final class Subscription {
         if (fetch == null && failure == null && bufferedBytes < FETCH_BYTES) {
             lastResponseAtNs = router.getLoop().getNanoTime();
             int longHoldMs = emptyResponseCount < IDLE_RESPONSE_COUNT ? 0 : Operation.Poll.MAX_LONG_HOLD_MS;
-fetch = executeOperation(new Operation.Poll(name, nextOffset, FETCH_BYTES, longHoldMs), new FetchCallback());
+            fetch = executeOperation(
+                    new Operation.Poll(name, nextOffset, FETCH_BYTES, longHoldMs), new FetchCallback());
         }
     }
 

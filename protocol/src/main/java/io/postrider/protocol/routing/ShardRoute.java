@@ -1,7 +1,7 @@
 package io.postrider.protocol.routing;
 
-import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.CoalescedTask;
@@ -209,7 +209,8 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         void transmitTo(Peer peer) {
             long timeoutMs =
-                    (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L) + longHoldMs;
+                    (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L)
+                            + longHoldMs;
             retransmitAtNs =
                     loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, MAX_RETRANSMIT_TIMEOUT_MS));
             receiver = peer;

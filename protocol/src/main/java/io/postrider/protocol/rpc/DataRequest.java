@@ -33,7 +33,8 @@ public sealed interface DataRequest extends Request {
         /** Returns the hold that a poll asks for, or 0. */
         public int getLongHoldMs() {
             return groups.size() == 1 && groups.getFirst().operation() instanceof Operation.Poll poll
-                    ? Math.clamp(poll.longHoldMs(), 0, Operation.Poll.MAX_LONG_HOLD_MS) : 0;
+                    ? Math.clamp(poll.longHoldMs(), 0, Operation.Poll.MAX_LONG_HOLD_MS)
+                    : 0;
         }
     }
 

@@ -1,7 +1,5 @@
 package io.postrider.server.node;
 
-import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
@@ -9,7 +7,9 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -126,7 +126,9 @@ final class RequestDispatcher implements Network.Receiver {
                 && loop.getRouter().getRelay().relayRequest(request, responder)) {
             return;
         }
-        supervisor.getShard().onRequest(request, principal, response -> responder.accept(withholdMessages(response, principal)));
+        supervisor
+                .getShard()
+                .onRequest(request, principal, response -> responder.accept(withholdMessages(response, principal)));
     }
 
     /** Refuses a poll whose token was revoked while it waited. */
@@ -134,7 +136,10 @@ final class RequestDispatcher implements Network.Receiver {
         Failure revocation = agent.getControllers().checkRevocation(principal);
         return revocation != null && response instanceof DataResponse.Executed executed
                 ? new DataResponse.Executed(executed.results().stream()
-                        .map(result -> result instanceof OperationResult.Messages page && page.records().length() > 0 ? revocation : result)
+                        .map(result -> result instanceof OperationResult.Messages page
+                                        && page.records().length() > 0
+                                ? revocation
+                                : result)
                         .toList())
                 : response;
     }
