@@ -29,6 +29,9 @@ public interface Replica extends ReplicatedLog {
     /** Makes a follower check its leader now, and campaign if that does not respond within a few round trips. */
     void probeLeader();
 
+    /** Returns whether this replica leads, and has an unfinished proposal or read. */
+    boolean isWaitingForQuorum();
+
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);
 

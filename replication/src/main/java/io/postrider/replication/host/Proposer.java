@@ -27,6 +27,7 @@ final class Proposer {
     private final EntryCompressor compressor;
     private final List<Runnable> deferredProposals = new ArrayList<>();
     private long deferredBytes;
+    private int openConfirmationCount;
     private long appendedBytes;
     private @Nullable FollowerHealth transferTarget;
     private int transferTickCount;
@@ -72,7 +73,15 @@ final class Proposer {
 
     void confirmLeadership(Runnable callback) {
 
-        consensus.confirmLeadership(() -> applier.runWhenApplied(log.getCommitIndex(), callback));
+        openConfirmationCount++;
+        consensus.confirmLeadership(() -> {
+            openConfirmationCount--;
+            applier.runWhenApplied(log.getCommitIndex(), callback);
+        });
+    }
+
+    boolean isWaitingForQuorum() {
+        return openConfirmationCount > 0 || getPendingBytes() > 0;
     }
 
     long getPendingBytes() {

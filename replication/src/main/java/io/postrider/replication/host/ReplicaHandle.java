@@ -94,6 +94,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean isWaitingForQuorum() {
+        return testProposer(Proposer::isWaitingForQuorum);
+    }
+
+    @Override
     public boolean isDiskFull() {
         return context.store().isDiskFull() || testProposer(Proposer::isQuorumDiskFull);
     }

@@ -191,7 +191,7 @@ final class ShardSupervisor {
     private void answerPing(Consumer<Response> responder) {
         Response response =
                 new Response.Leading(loop.getAgent().getConfig().cpuPercent().getAsInt());
-        if (replica.getPendingBytes() > 0
+        if (replica.isWaitingForQuorum()
                 && replica.getStatus().followers().stream()
                         .allMatch(follower -> follower.silenceMs() >= MIN_ISOLATION_MS)) {
             replica.confirmLeadership(() -> responder.accept(response));

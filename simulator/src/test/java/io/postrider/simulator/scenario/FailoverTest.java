@@ -7,6 +7,7 @@ import io.postrider.server.node.NodeSettings;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,19 @@ class FailoverTest {
         }
         scenario.scheduler.runFor(20_000);
         assertThat(getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void readLeavesIdleLeaderThatIsCutOffFromTheOtherNodes() {
+        scenario.stopTraffic();
+        scenario.waitUntilHandled("rig");
+        scenario.scheduler.runFor(1000);
+        delayNodeTraffic(5000, true);
+
+        CompletableFuture<?> read = scenario.operator.describeMailbox("rig");
+
+        assertThat(scenario.scheduler.runUntil(read::isDone, 1500)).isTrue();
+        assertThat(read).isCompleted();
     }
 
     @Test
