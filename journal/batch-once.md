@@ -12,7 +12,7 @@ Every delay now follows a measured duration, on all machines.
 
 | Part | Rule |
 |---|---|
-| Sender (`BatchClock`) | A stream's interval is the largest power of two within four round trips, from 0.5 to 17 ms. A client hands over and sends the messages for all shards in one wake-up. An outbox uses one round trip. |
+| Sender (`BatchClock`) | A stream's interval is the largest power of two within four of its shortest round trips, from 0.5 to 17 ms. A client hands over and sends the messages for all shards in one wake-up. An outbox uses one round trip. |
 | Leader (`EntryPacer`) | A command that something waits for gets an entry at once. On average entries are 1.5 entry durations apart, with bursts of three. A batch that is small for the shard's rate, and a command that nothing waits for, joins the stream's next entry. |
 | Followers (`EntryDeferral`) | The slower follower gets entries every 80 ms, or when the faster one takes 2.5 times as long as usual. |
 | Moves | Senders are throttled when a copy round does not halve the remainder. A departed mailbox's messages are refused without an entry, and a repeated batch waits for nothing. |
@@ -46,8 +46,9 @@ A machine without devices is 48% busy: event loop 18, network tunnels 13, the ke
 
 ## Failures and wrong guesses
 
-- Batches leave at multiples of their interval on the wall clock, so that those of many senders would share an entry. The test machines'
-  clocks were tens of milliseconds apart, so there only the batches of one client coincide.
+- Batches left at multiples of their interval on the wall clock, so that those of many senders would share an entry. The small machines'
+  clocks were tens of milliseconds apart, and on one large machine all batches arrived at once. The interval also followed the mean round trip,
+  which grows with the interval. Changing both took the 32-core campaign from 54 / 233, 54 / 105 and 53 / 101 ms (ec364b4) to 35 / 82, 35 / 84 and 36 / 94.
 - Each full batch restarted the interval, so the rest of a hot mailbox's messages waited for a second one.
 - An acknowledgement that reopened a channel's window did not count as new data. With the longer interval a bulk sender then waited for the timer,
   which `SlowFollowerTest` noticed.

@@ -25,8 +25,8 @@ final class HandoffQueue {
     static final int CHANNEL_LIMIT_BYTES = 4 << 20;
     private static final int SEGMENT_BYTES = 64 << 10;
     private static final int MAX_SPARE_SEGMENTS = 64;
-    /** Lets batches leave and acknowledgements arrive while the channels just filled are still in the CPU cache. */
-    private static final int SEGMENTS_PER_TASK = 2;
+    /** Covers one batch interval at the highest rate. Messages of a later task would wait for the next batch. */
+    private static final int SEGMENTS_PER_TASK = 32;
 
     private final EventLoop loop;
     private final BatchClock batchClock;

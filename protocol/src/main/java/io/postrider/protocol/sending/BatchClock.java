@@ -1,13 +1,12 @@
 package io.postrider.protocol.sending;
 
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The times at which the streams of one event loop send their batches.
  *
- * <p>An interval is a power of two, and batches leave at its multiples on the wall clock. One wake-up thus serves all shards,
- * and the batches of many senders reach a shard together and share an entry. Only speed depends on the wall clock. See
+ * <p>An interval is a power of two, and batches leave at its multiples, so one wake-up serves all shards. It follows the
+ * shortest recent round trip, which shows the fixed cost of a batch. The mean would grow with the interval itself. See
  * journal/batch-once.md.
  */
 public final class BatchClock {
@@ -20,14 +19,14 @@ public final class BatchClock {
 
     private final EventLoop loop;
     private final int roundTripCount;
-    private final long wallClockOffsetNs;
+    private final long phaseNs;
     private long shortestIntervalNs = Long.MAX_VALUE;
 
     /** A node's outputs have been batched as messages already, so its intervals are shorter. */
     BatchClock(EventLoop loop, boolean isClient) {
         this.loop = loop;
         roundTripCount = isClient ? CLIENT_ROUND_TRIP_COUNT : 1;
-        wallClockOffsetNs = TimeUnit.MILLISECONDS.toNanos(loop.getWallClockMs()) - loop.getNanoTime();
+        phaseNs = loop.getNanoTime();
     }
 
     /** Returns the time until the next batch of the streams that have sent one since the previous call. */
@@ -46,9 +45,9 @@ public final class BatchClock {
         shortestIntervalNs = Math.min(shortestIntervalNs, getIntervalNs(roundTripNs));
     }
 
-    /** Limits a response time, so that one failover does not slow the batches after it for long. */
-    static long limitRoundTripNs(long roundTripNs) {
-        return Math.min(roundTripNs, 2 * MAX_INTERVAL_NS);
+    /** Returns a minimum that slowly forgets earlier samples. {@code previousNs} is 0 before the first. */
+    static long updateRoundTripNs(long previousNs, long sampleNs) {
+        return Math.min(sampleNs, previousNs == 0 ? MAX_INTERVAL_NS : previousNs + previousNs / 64);
     }
 
     private long getIntervalNs(long roundTripNs) {
@@ -56,6 +55,6 @@ public final class BatchClock {
     }
 
     private long getDelayNs(long fromNs, long intervalNs) {
-        return intervalNs - Math.floorMod(fromNs + wallClockOffsetNs, intervalNs);
+        return intervalNs - Math.floorMod(fromNs - phaseNs, intervalNs);
     }
 }

@@ -50,7 +50,7 @@ final class ShardSender {
     private long lastCompleteBatchAtNs;
 
     private long firstReadyAtNs;
-    private long smoothedRoundTripNs;
+    private long minRoundTripNs;
     private boolean urgent;
     private boolean flushScheduled;
     private @Nullable Cancellable timer;
@@ -118,7 +118,7 @@ final class ShardSender {
     }
 
     private void sendDueBatches() {
-        long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, smoothedRoundTripNs);
+        long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, minRoundTripNs);
         boolean isEarly = isStream() && context.loop.getNanoTime() - dueNs < 0;
         boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT;
         while (!readyChannels.isEmpty()
@@ -187,8 +187,8 @@ final class ShardSender {
         lastMessageCount = messageCount;
         bytesByBatch.put(batch, writer.getSize());
         bytesInFlight += writer.getSize();
-        if (isStream() && smoothedRoundTripNs > 0) {
-            context.batchClock.recordStreamBatch(smoothedRoundTripNs);
+        if (isStream() && minRoundTripNs > 0) {
+            context.batchClock.recordStreamBatch(minRoundTripNs);
         }
         if (!connectingShardIds.isEmpty()) {
             connectingShardIds = connectingShardIds.stream()
@@ -202,8 +202,8 @@ final class ShardSender {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
                     }
-                    long roundTripNs = BatchClock.limitRoundTripNs(context.loop.getNanoTime() - sentAtNs);
-                    smoothedRoundTripNs += (roundTripNs - smoothedRoundTripNs) / (smoothedRoundTripNs == 0 ? 1 : 8);
+                    minRoundTripNs =
+                            BatchClock.updateRoundTripNs(minRoundTripNs, context.loop.getNanoTime() - sentAtNs);
                     fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);
                     releaseBatch(batch);
                     batch.deliverResponse(context, response);
