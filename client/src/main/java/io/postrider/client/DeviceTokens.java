@@ -40,8 +40,7 @@ public final class DeviceTokens {
     /** {@code secret} replaces the token in a device's cluster file. The cluster does not store it. */
     public record Issued(DeviceToken token, String secret) {}
 
-    /** {@code unconfirmedNodes} did not answer, and refuse the tokens only once they reach the catalog again. */
-    public record Revocation(int tokenCount, List<String> unconfirmedNodes) {}
+    public record Revocation(int tokenCount) {}
 
     DeviceTokens(ClusterFile cluster, Router router, CallRunner runner, CallOptions options) {
         this.cluster = cluster;
@@ -106,9 +105,20 @@ public final class DeviceTokens {
                     callCatalog(
                             call,
                             new ClusterRequest.RevokeTokens(List.copyOf(tokenIds)),
-                            response -> call.complete(new Revocation(
-                                    tokenIds.size(), ((ClusterResponse.Revoked) response).unconfirmedNodes())));
+                            response -> finishRevocation(
+                                    call, tokenIds, ((ClusterResponse.Revoked) response).unconfirmedNodes()));
                 }));
+    }
+
+    private static void finishRevocation(Call<Revocation> call, Set<Long> tokenIds, List<String> unconfirmedNodes) {
+        if (unconfirmedNodes.isEmpty() || tokenIds.isEmpty()) {
+            call.complete(new Revocation(tokenIds.size()));
+            return;
+        }
+        String message = "the revocation is saved, but " + String.join(", ", unconfirmedNodes)
+                + " may accept the tokens until reaching the catalog; to check again, revoke the id "
+                + HexFormat.of().toHexDigits(tokenIds.iterator().next());
+        call.finish(new Failure(ErrorCode.UNAVAILABLE, message, true));
     }
 
     private Issued createToken(TokenSpec spec, TokenSigner signer) {

@@ -37,7 +37,7 @@ public final class TokenFunctions {
         globals.defineFunction("revokeTokens", call -> {
             DeviceTokens.Revocation result = call.awaitResult(
                     getTokens(call, call.getOptions(1)).revokeTokens(readStrings(call.getValue(0), "namesOrIds")));
-            return Trees.createObject("tokenCount", result.tokenCount(), "unconfirmedNodes", result.unconfirmedNodes());
+            return Trees.createObject("tokenCount", result.tokenCount());
         });
     }
 

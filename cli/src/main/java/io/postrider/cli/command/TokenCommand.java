@@ -94,12 +94,6 @@ public final class TokenCommand {
                         .revokeTokens(namesOrIds)
                         .join();
                 connection.getOutput().out().println("Revoked tokens: " + result.tokenCount());
-                for (String node : result.unconfirmedNodes()) {
-                    connection
-                            .getOutput()
-                            .err()
-                            .println(node + " did not confirm; it applies the revocation when it reaches the catalog");
-                }
             }
         }
     }

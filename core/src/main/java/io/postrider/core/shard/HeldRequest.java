@@ -45,6 +45,7 @@ final class HeldRequest {
         OperationResult result;
 
         boolean finished;
+        boolean isLogged;
 
         /** The device whose patterns have not yet been compared with the mailbox's name. */
         @Nullable
@@ -81,6 +82,12 @@ final class HeldRequest {
             if (holding) {
                 limitHold(getHoldAfterResultMs());
             }
+        }
+
+        private OperationResult getResult() {
+            return isLogged && result instanceof OperationResult.NotHere notHere
+                    ? new OperationResult.NotHere(notHere.hint(), true)
+                    : result;
         }
 
         /** Messages wait for these results, so they are not held for the sake of other items. */
@@ -132,8 +139,8 @@ final class HeldRequest {
         answered = true;
         deadline.cancel();
         onAnswered.accept(this);
-        responder.accept(new DataResponse.Executed(
-                items.stream().map(item -> item.result).toList()));
+        responder.accept(
+                new DataResponse.Executed(items.stream().map(Item::getResult).toList()));
     }
 
     private static long measureResult(OperationResult result) {

@@ -141,6 +141,7 @@ final class OperationAdmission {
                 response -> {
                     List<OperationResult> results = ((DataResponse.Executed) response).results();
                     for (int index = 0; index < results.size(); index++) {
+                        items.get(index).isLogged = true;
                         if (!(results.get(index) instanceof OperationResult.Pending)) {
                             items.get(index).finish(results.get(index));
                         }

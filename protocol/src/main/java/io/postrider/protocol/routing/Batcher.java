@@ -84,6 +84,7 @@ abstract class Batcher<K, T> {
         final T item;
         private @Nullable Batch batch;
         private boolean dispatched;
+        private boolean hasDefiniteAnswer;
         private boolean finished;
 
         private Entry(T item) {
@@ -93,6 +94,11 @@ abstract class Batcher<K, T> {
         @Override
         public boolean isInDoubt() {
             return dispatched;
+        }
+
+        /** Returns whether the item was sent in a transmission that got no answer. */
+        boolean hasUnansweredCopy() {
+            return dispatched && !hasDefiniteAnswer;
         }
 
         @Override
@@ -170,9 +176,11 @@ abstract class Batcher<K, T> {
         }
 
         private void deliverResults(Response response) {
+            boolean isDefinite = call instanceof ShardCall shardCall && !shardCall.isRetransmitted();
             for (int index = 0; index < entries.size(); index++) {
                 Entry entry = entries.get(index);
                 if (!entry.finished) {
+                    entry.hasDefiniteAnswer = isDefinite;
                     entry.cancel();
                     deliverResult(entry.item, index, response);
                 }

@@ -24,6 +24,9 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private int notHereCount;
     private boolean dispatched;
 
+    /** Whether a transmission may have applied. A deleted mailbox can no longer tell. */
+    private boolean mayHaveApplied;
+
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
 
@@ -81,11 +84,13 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                     dispatched = true;
                     dispatcher.releaseLostName(getName());
                 }
+                mayHaveApplied |= notHere.wasLogged();
                 followRedirect(notHere.hint());
             }
             case OperationResult.Pending pending -> {
                 confirmLocation();
                 provisionalId = false;
+                mayHaveApplied = true;
                 resumeToken = pending.resumeToken();
                 boolean advanced = pending.progress() != progress;
                 progress = pending.progress();
@@ -112,6 +117,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 && dispatched
                 && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
             callback.onResult(getMailboxId(), OperationResult.COMPLETED);
+        } else if (mayHaveApplied && operation instanceof Operation.Deduplicated) {
+            callback.onResult(0, new Failure(failure.code(), failure.message(), true));
         } else {
             callback.onResult(0, failure);
         }
@@ -127,6 +134,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
         cancelLookup();
         if (attempt != null) {
             dispatched |= attempt.isInDoubt();
+            mayHaveApplied |= attempt.hasUnansweredCopy();
             attempt.cancel();
 
             attempt = null;

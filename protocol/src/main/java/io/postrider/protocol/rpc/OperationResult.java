@@ -42,9 +42,13 @@ public sealed interface OperationResult
     @Tag(2)
     record Pending(long resumeToken, long progress) implements OperationResult {}
 
-    /** The shard does not host the mailbox. The operation may have applied before the mailbox left. */
+    /** The shard does not host the mailbox. {@code wasLogged} means that this transmission may have applied before it left. */
     @Tag(3)
-    record NotHere(@Nullable MailboxLocation hint) implements OperationResult {}
+    record NotHere(@Nullable MailboxLocation hint, boolean wasLogged) implements OperationResult {
+        public NotHere(@Nullable MailboxLocation hint) {
+            this(hint, false);
+        }
+    }
 
     @Tag(4)
     record ChannelState(int channelId, long generation, long lastSequence) implements OperationResult {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.postrider.client.DeviceTokens;
 import io.postrider.client.PostriderClient;
 import io.postrider.client.TokenSpec;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.runtime.DeviceToken;
 import java.util.List;
@@ -61,7 +62,7 @@ class DeviceTokenTest {
             var waitingPoll = device.openTail("token/commands").join().poll(30_000);
             device.sendMessage("token/rig/1", 1).join();
             assertThat(tokens.revokeTokens(List.of(leaked.token().formatId())).join())
-                    .isEqualTo(new DeviceTokens.Revocation(1, List.of()));
+                    .isEqualTo(new DeviceTokens.Revocation(1));
             cluster.client.sendMessage("token/commands", "after the revocation").join();
             assertUnauthorized(waitingPoll, "is revoked");
             assertUnauthorized(device.sendMessage("token/rig/1", 2), "is revoked");
@@ -82,6 +83,28 @@ class DeviceTokenTest {
         assertThat(tokens.listTokens().join())
                 .contains(DeviceToken.SHARED, replacement.token())
                 .doesNotContain(leaked.token());
+    }
+
+    @Test
+    void revocationFailsUntilEveryNodeHasSavedIt() throws Exception {
+        DeviceTokens.Issued issued = issueToken("unconfirmed");
+        String tokenId = issued.token().formatId();
+        cluster.local.pauseMachine(2);
+        try {
+            assertThatThrownBy(tokens.revokeTokens(List.of("unconfirmed"))::join)
+                    .cause()
+                    .hasMessageContaining(tokenId)
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+                    .hasFieldOrPropertyWithValue("outcome", PostriderException.Outcome.UNKNOWN);
+        } finally {
+            cluster.local.resumeMachine(2);
+            cluster.local.waitUntilServing();
+        }
+
+        tokens.revokeTokens(List.of(tokenId)).join();
+
+        assertThat(cluster.sendRequest(2, issued.secret(), "GET /v1/nodes", "").status())
+                .isEqualTo(401);
     }
 
     @Test

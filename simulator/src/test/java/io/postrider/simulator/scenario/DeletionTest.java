@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
@@ -17,10 +19,13 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
@@ -61,6 +66,32 @@ class DeletionTest {
         scenario.moveMailbox("source", scenario.getMachine(2));
         scenario.finishAndCheck();
         assertThat(source.state.getDeadLetters()).singleElement().matches(DeadLetter::inDoubt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void changeOfADeletedMailboxIsNotAppliedOnlyIfNoAnswerWasLost(boolean isAnswerLost) {
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
+        SimulatedClient client = cluster.addClient(Role.OPERATOR);
+        cluster.await(client.operations().describeMailbox("rig"));
+        SimulatedNetwork.FrameFilter filter = (_, to, _, _, _) -> !to.equals(client.endpoint());
+        if (isAnswerLost) {
+            cluster.getNetwork().addFilter(filter);
+        } else {
+            cluster.await(operator.deleteMailbox(Selector.of("rig"), false));
+        }
+
+        CompletableFuture<?> attachment =
+                client.operations().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version 1"));
+        if (isAnswerLost) {
+            cluster.waitUntil("the group is attached", () -> mailbox.state.hasGroups());
+            cluster.await(operator.deleteMailbox(Selector.of("rig"), false));
+            cluster.getNetwork().removeFilter(filter);
+        }
+
+        assertThat(scenario.assertFailure(attachment, ErrorCode.MAILBOX_NOT_FOUND, "rig")
+                        .getOutcome())
+                .isEqualTo(isAnswerLost ? PostriderException.Outcome.UNKNOWN : PostriderException.Outcome.NOT_APPLIED);
     }
 
     /** With 40 jobs, the dispatcher bypasses most of its routes before the wait. */
