@@ -1,8 +1,10 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.code.CodeTable;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
@@ -28,7 +30,11 @@ public sealed interface DirectoryCommand {
             @Nullable String controller,
             List<Omission> refusals,
             long specHash)
-            implements DirectoryCommand {}
+            implements DirectoryCommand {
+        ReserveNames mapCode(CodeMapper mapper) {
+            return new ReserveNames(token, mailboxes, mapper.mapGroups(groups), controller, refusals, specHash);
+        }
+    }
 
     /** The items of a request that created nothing: because of {@code failure}, or if that is null because their names exist. */
     record Omission(@Nullable Failure failure, List<Integer> indexes) {}
@@ -52,4 +58,7 @@ public sealed interface DirectoryCommand {
 
     @Tag(5)
     record IncrementGeneration() implements DirectoryCommand {}
+
+    @Tag(60)
+    record ChangeCodes(CodeTable.Change change) implements DirectoryCommand {}
 }

@@ -1,5 +1,6 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.code.CodeServer;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.shard.ShardContext;
@@ -46,6 +47,7 @@ public final class DirectoryShard implements ShardService {
     private @Nullable CreationServer creations;
 
     private @Nullable NameRestorer restorer;
+    private @Nullable CodeServer codes;
     private int generationWaiterCount;
 
     public DirectoryShard(ShardContext context, TopologySource topology) {
@@ -61,7 +63,11 @@ public final class DirectoryShard implements ShardService {
 
     @Override
     public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
-        if (!(request instanceof DirectoryRequest directoryRequest)) {
+        Request resolved = Objects.requireNonNull(codes).resolveRequest(request, principal.role(), responder);
+        if (resolved == null) {
+            return;
+        }
+        if (!(resolved instanceof DirectoryRequest directoryRequest)) {
             responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
             return;
         }
@@ -211,7 +217,10 @@ public final class DirectoryShard implements ShardService {
     }
 
     private void proposeCommand(DirectoryCommand command, Runnable onApplied) {
-        getLog().propose(DirectoryCommand.CODEC.encode(command), onApplied);
+        DirectoryCommand logged = command instanceof DirectoryCommand.ReserveNames reservation
+                ? reservation.mapCode(Objects.requireNonNull(codes).createReferencer())
+                : command;
+        getLog().propose(DirectoryCommand.CODEC.encode(logged), onApplied);
     }
 
     private ReplicatedLog getLog() {
@@ -229,6 +238,11 @@ public final class DirectoryShard implements ShardService {
     @Override
     public void onLeadershipAcquired(long term) {
         generationWaiterCount = 0;
+        codes = new CodeServer(
+                context,
+                getLog(),
+                state.getCodes(),
+                change -> proposeCommand(new DirectoryCommand.ChangeCodes(change), () -> {}));
         creations = new CreationServer(context, state, getLog(), admission, this::proposeCommand);
         creations.start();
         restorer = new NameRestorer(context.cluster(), state.getNames(), this::proposeCommand);
@@ -242,6 +256,8 @@ public final class DirectoryShard implements ShardService {
         creations = null;
         Objects.requireNonNull(restorer).stop();
         restorer = null;
+        Objects.requireNonNull(codes).stop();
+        codes = null;
     }
 
     @Override

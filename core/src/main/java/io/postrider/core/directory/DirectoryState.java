@@ -1,12 +1,15 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.code.CodeTable;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest.Installation;
 import io.postrider.protocol.rpc.DataRequest.NamedId;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -39,6 +42,7 @@ final class DirectoryState {
     private final TombstoneTable tombstones = new TombstoneTable();
     private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
     private final CreationLog creations = new CreationLog();
+    private final CodeTable codes = new CodeTable();
     private long term;
     private long counter;
 
@@ -59,12 +63,19 @@ final class DirectoryState {
     @Tag(5)
     record DeletedName(DirectoryRequest.Tombstone tombstone) implements Part {}
 
+    @Tag(60)
+    record Code(GroupCode code) implements Part {}
+
     DirectoryState(int shardId) {
         this.shardId = shardId;
     }
 
     TombstoneTable getTombstones() {
         return tombstones;
+    }
+
+    CodeTable getCodes() {
+        return codes;
     }
 
     NameTable getNames() {
@@ -100,7 +111,8 @@ final class DirectoryState {
             term = entryTerm;
         }
         switch (command) {
-            case DirectoryCommand.ReserveNames reservation -> reserveNames(reservation);
+            case DirectoryCommand.ReserveNames reservation -> reserveNames(reservation.mapCode(codes.createResolver()));
+            case DirectoryCommand.ChangeCodes change -> codes.applyChange(change.change());
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
             case DirectoryCommand.IncrementGeneration _ -> counter++;
             case DirectoryCommand.AddNames addition ->
@@ -203,8 +215,10 @@ final class DirectoryState {
                 head.add(new Outcome(token, omissions));
             }
         });
-        unconfirmedByShard.forEach((dataShardId, queue) ->
-                queue.forEach(installation -> head.add(new Unconfirmed(dataShardId, installation))));
+        codes.listCodes().forEach(code -> head.add(new Code(code)));
+        CodeMapper referencer = CodeMapper.createReferencer(_ -> false);
+        unconfirmedByShard.forEach((dataShardId, queue) -> queue.forEach(
+                installation -> head.add(new Unconfirmed(dataShardId, referencer.mapInstallation(installation)))));
         tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
@@ -223,11 +237,14 @@ final class DirectoryState {
 
     /** Call it on an empty state. */
     StateMachine.SnapshotSink beginRestore() {
+        CodeMapper resolver = codes.createResolver();
         return RecordSnapshots.createSink(PART_CODEC, part -> {
             switch (part) {
                 case Name name ->
                     names.addName(name.entry().name(), name.entry().location());
-                case Unconfirmed unconfirmed -> addUnconfirmed(unconfirmed.shardId(), unconfirmed.installation());
+                case Unconfirmed unconfirmed ->
+                    addUnconfirmed(unconfirmed.shardId(), resolver.mapInstallation(unconfirmed.installation()));
+                case Code code -> codes.addCode(code.code());
                 case Header header -> {
                     term = header.term();
                     counter = header.counter();

@@ -4,6 +4,7 @@ import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataRequest.Installation;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -133,9 +134,10 @@ final class Installer {
         Destination destination = Objects.requireNonNull(destinations.get(shardId));
         List<Installation> prefix = new ArrayList<>();
         long byteCount = 0;
+        CodeMapper referencer = CodeMapper.createReferencer(_ -> false);
         for (Installation installation : state.getUnconfirmed(shardId)) {
             prefix.add(installation);
-            byteCount += estimateBytes(installation);
+            byteCount += estimateBytes(referencer.mapInstallation(installation));
             if (byteCount >= MAX_REQUEST_BYTES) {
                 break;
             }

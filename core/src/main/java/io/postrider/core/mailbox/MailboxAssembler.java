@@ -19,6 +19,11 @@ public final class MailboxAssembler {
         this.interner = interner;
     }
 
+    /** Provides code that the writer has omitted. */
+    public void addCode(GroupCode code) {
+        codesByHash.put(code.computeHash(), code);
+    }
+
     public void applyPart(Mailbox mailbox, MailboxPart part) {
         switch (part) {
             case MailboxPart.Header header -> applyHeader(mailbox, header);

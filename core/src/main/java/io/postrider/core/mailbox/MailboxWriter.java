@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** Captures everything but the events of mailboxes as parts, which later changes do not affect. */
@@ -24,10 +25,13 @@ public final class MailboxWriter {
     private final Set<String> writtenCodeHashes = new HashSet<>();
     private final int partBytes;
     private final Consumer<MailboxPart> output;
+    private final Predicate<GroupDefinition> omitsCode;
 
-    public MailboxWriter(int partBytes, Consumer<MailboxPart> output) {
+    /** {@code omitsCode} is asked once for each code, and must arrange a call of {@link MailboxAssembler#addCode} if it holds. */
+    public MailboxWriter(int partBytes, Consumer<MailboxPart> output, Predicate<GroupDefinition> omitsCode) {
         this.partBytes = partBytes;
         this.output = output;
+        this.omitsCode = omitsCode;
     }
 
     /** Returns the approximate size of the parts that a move can copy in advance. */
@@ -156,7 +160,9 @@ public final class MailboxWriter {
         // Definitions that differ only in their params share code, which may include large libraries.
         return new DefinitionReference(
                 definitionIndexes.size() - 1,
-                writtenCodeHashes.add(definition.codeHash()) ? definition : definition.withCode(OMITTED_CODE));
+                writtenCodeHashes.add(definition.codeHash()) && !omitsCode.test(definition)
+                        ? definition
+                        : definition.withCode(OMITTED_CODE));
     }
 
     private <T> void writeList(

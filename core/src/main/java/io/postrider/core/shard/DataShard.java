@@ -106,9 +106,11 @@ public final class DataShard implements ShardService {
                     principal.role() == Role.NODE ? Stage.OUTBOX_BATCHING : Stage.SENDER_BATCHING,
                     TimeUnit.MICROSECONDS.toNanos(append.waitMicros()));
         }
-        if (request instanceof DataRequest dataRequest) {
+        Request resolved =
+                Objects.requireNonNull(leadership).codes.resolveRequest(request, principal.role(), responder);
+        if (resolved instanceof DataRequest dataRequest) {
             Objects.requireNonNull(leader).onRequest(dataRequest, principal, responder);
-        } else {
+        } else if (resolved != null) {
             responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
         }
     }

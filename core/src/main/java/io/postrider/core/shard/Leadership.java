@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.code.CodeServer;
 import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.log.ReplicatedLog;
@@ -38,6 +39,7 @@ final class Leadership {
     final GrowthControl growth;
     final ShardClock clock;
     final EntryBuffer entries;
+    final CodeServer codes;
 
     private final Set<Call> calls = new LinkedHashSet<>();
 
@@ -65,6 +67,7 @@ final class Leadership {
         clock = new ShardClock(this, idleMs);
         growth = new GrowthControl(this);
         entries = new EntryBuffer(this);
+        codes = new CodeServer(context, log, state.codes, change -> propose(new Command.ChangeCodes(change)));
     }
 
     boolean hasEnded() {
@@ -85,7 +88,7 @@ final class Leadership {
 
     /** Adds a command to the next log entry. Commands apply in the order of these calls. */
     void propose(Command command, long payloadBytes, @Nullable Consumer<Response> callback) {
-        entries.propose(command, payloadBytes, callback);
+        entries.propose(command.mapCode(codes::createReferencer), payloadBytes, callback);
     }
 
     /** Adds a command that is not worth an entry of its own while messages keep causing entries. */
@@ -165,6 +168,7 @@ final class Leadership {
 
     void endTerm() {
         ended = true;
+        codes.stop();
         List.copyOf(calls).forEach(Call::cancel);
     }
 }

@@ -8,6 +8,7 @@ import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -15,6 +16,8 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,9 @@ final class MailboxTransfer {
     private final long reservationId;
     private final int chunkBytes;
     private final ArrayDeque<MailboxPart> parts = new ArrayDeque<>();
+    /** For each header in {@link #parts}, the large code that it omits. */
+    private final ArrayDeque<List<GroupCode>> headerCodes = new ArrayDeque<>();
+
     private final ArrayDeque<SentChunk> unconfirmed = new ArrayDeque<>();
     private Runnable onRoundCopied = () -> {};
     private @Nullable Consumer<Failure> onRefused;
@@ -112,7 +118,10 @@ final class MailboxTransfer {
     }
 
     private MailboxWriter captureChanges() {
-        MailboxWriter writer = new MailboxWriter(chunkBytes, parts::add);
+        List<GroupCode> codes = new ArrayList<>();
+        headerCodes.add(codes);
+        MailboxWriter writer = new MailboxWriter(
+                chunkBytes, parts::add, definition -> definition.code().isLarge() && codes.add(definition.code()));
         if (mailbox.changeTracker == null) {
             writer.writeBulk(mailbox);
             mailbox.changeTracker = new ChangeTracker();
@@ -131,7 +140,8 @@ final class MailboxTransfer {
 
     private void sendChunks() {
         while (hasUnsentData && unconfirmed.size() < MAX_CHUNKS_IN_FLIGHT) {
-            Slice content = encodeChunk();
+            List<GroupCode> codes = new ArrayList<>();
+            Slice content = encodeChunk(codes);
             hasUnsentData = !parts.isEmpty() || copiedOffset < roundEndOffset;
             SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
                     mailbox.id,
@@ -139,15 +149,20 @@ final class MailboxTransfer {
                     leadership.term,
                     nextChunkIndex++,
                     onRefused == null && !hasUnsentData,
-                    content));
+                    content,
+                    codes));
             unconfirmed.add(chunk);
             send(chunk);
         }
     }
 
-    private Slice encodeChunk() {
+    /** Adds the code that the chunk needs to {@code codes}. */
+    private Slice encodeChunk(List<GroupCode> codes) {
         ByteWriter chunk = new ByteWriter(1024);
         while (!parts.isEmpty() && chunk.getSize() < chunkBytes) {
+            if (parts.getFirst() instanceof MailboxPart.Header) {
+                codes.addAll(headerCodes.removeFirst());
+            }
             MailboxPart.CODEC.write(chunk, parts.removeFirst());
         }
         copiedOffset = Math.max(copiedOffset, mailbox.inbox.getFirstOffset());

@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.mailbox.TimerHold;
@@ -9,13 +10,28 @@ import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a data shard. A log entry holds a sequence of commands. */
 public sealed interface Command {
+    /** Returns this command with other handler code. Most commands have none, and then no mapper is created. */
+    default Command mapCode(Supplier<CodeMapper> mapper) {
+        return switch (this) {
+            case InstallMailboxes install -> new InstallMailboxes(mapper.get().mapInstall(install.request()));
+            case ApplyOperation apply
+            when CodeMapper.mayHaveCode(apply.group()) ->
+                new ApplyOperation(mapper.get().mapOperation(apply.group()));
+            case ApplyChunk apply
+            when !apply.chunk().codes().isEmpty() -> new ApplyChunk(mapper.get().mapChunk(apply.chunk()));
+            default -> this;
+        };
+    }
+
     /** A command about a handler run. */
     sealed interface RunCommand extends Command {
         RunId run();
@@ -65,6 +81,9 @@ public sealed interface Command {
 
     @Tag(4)
     record ApplyOperation(DataRequest.OperationGroup group) implements Command {}
+
+    @Tag(60)
+    record ChangeCodes(CodeTable.Change change) implements Command {}
 
     /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
     @Tag(5)

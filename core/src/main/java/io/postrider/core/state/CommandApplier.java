@@ -52,7 +52,7 @@ public final class CommandApplier {
                 }
                 continue;
             }
-            Response response = applyCommand(command);
+            Response response = applyCommand(command.mapCode(state.codes::createResolver));
             Consumer<Response> callback = callbacks.isEmpty() ? null : callbacks.get(index);
             if (callback != null) {
                 callback.accept(response);
@@ -76,6 +76,7 @@ public final class CommandApplier {
             case Command.Tick tick -> TimerApplier.applyTick(state, tick);
             case Command.AdvanceClock _ -> {}
             case Command.InstallMailboxes install -> installMailboxes(install.request());
+            case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket(), sweep.keepsNumbering());
             case Command.RecordRecovery recovery -> recordRecovery(recovery.count());

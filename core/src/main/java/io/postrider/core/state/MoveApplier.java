@@ -134,6 +134,7 @@ final class MoveApplier {
             mailbox = new Mailbox(mailbox.id, mailbox.name, state.store);
         }
         MailboxAssembler assembler = new MailboxAssembler(state.interner);
+        chunk.codes().forEach(assembler::addCode);
         for (ByteReader reader = new ByteReader(chunk.parts()); reader.hasRemaining(); ) {
             assembler.applyPart(mailbox, MailboxPart.CODEC.read(reader));
         }

@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
@@ -29,6 +30,7 @@ public final class ShardState {
     public final int shardId;
     public final MessageStore store;
     public final Interner interner = new Interner();
+    public final CodeTable codes = new CodeTable();
     public final Map<Long, Reservation> reservations = new LinkedHashMap<>();
     public final NavigableMap<Departure.Key, Departure> departures =
             new TreeMap<>(Comparator.comparingLong(Departure.Key::mailboxId).thenComparingLong(Departure.Key::moveId));

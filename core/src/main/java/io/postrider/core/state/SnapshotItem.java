@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import java.util.List;
@@ -39,4 +40,8 @@ sealed interface SnapshotItem {
 
     @Tag(4)
     record Notice(DeletionNotice notice) implements SnapshotItem {}
+
+    /** An entry of the code table. Later parts omit this code. */
+    @Tag(60)
+    record Code(GroupCode code) implements SnapshotItem {}
 }

@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxAssembler;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
                 case SnapshotItem.Shard shard -> restoreShard(shard);
                 case SnapshotItem.Notice(DeletionNotice notice) ->
                     state.deletionNotices.put(notice.mailboxId(), notice);
+                case SnapshotItem.Code(GroupCode code) -> {
+                    state.codes.addCode(code);
+                    assembler.addCode(code);
+                }
                 case SnapshotItem.Begin next -> {
                     finish();
                     begin = next;

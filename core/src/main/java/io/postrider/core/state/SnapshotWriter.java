@@ -8,9 +8,12 @@ import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupCode;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,12 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     public SnapshotWriter(ShardState state, int chunkBytes) {
         this.state = state;
         this.chunkBytes = chunkBytes;
-        mailboxWriter = new MailboxWriter(chunkBytes, part -> addItem(new SnapshotItem.Part(part)));
+        Set<String> tableHashes =
+                state.codes.listCodes().stream().map(GroupCode::computeHash).collect(Collectors.toSet());
+        mailboxWriter = new MailboxWriter(
+                chunkBytes,
+                part -> addItem(new SnapshotItem.Part(part)),
+                definition -> tableHashes.contains(definition.codeHash()));
         mailboxIds = state.copyMailboxIds();
         Arrays.sort(mailboxIds);
         state.snapshotNumber++;
@@ -57,6 +65,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 List.copyOf(state.closures),
                 state.clockMs,
                 state.recoveryCount));
+        state.codes.listCodes().forEach(code -> addItem(new SnapshotItem.Code(code)));
         state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
         state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null));
         state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId()));

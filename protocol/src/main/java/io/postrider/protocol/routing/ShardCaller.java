@@ -3,6 +3,7 @@ package io.postrider.protocol.routing;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -21,6 +22,8 @@ public final class ShardCaller {
     private final EventLoop loop;
     private final RpcCaller caller;
     private final TopologySource topology;
+    private final CodeUploader uploader =
+            new CodeUploader((shardId, request, callback) -> getRoute(shardId).callLeader(request, callback));
     private final Int2ObjectOpenHashMap<ShardRoute> routes = new Int2ObjectOpenHashMap<>();
     private IntConsumer outageListener = _ -> {};
 
@@ -31,9 +34,11 @@ public final class ShardCaller {
         network.addDisconnectListener(peer -> List.copyOf(routes.values()).forEach(route -> route.onDisconnect(peer)));
     }
 
-    /** Encodes {@code request} before returning, and retries until a leader responds or the call is cancelled. */
+    /** Retries until a leader responds or the call is cancelled. A request without code is encoded before this returns. */
     public ShardCall callShard(int shardId, Request request, Consumer<Response> callback) {
-        return getRoute(shardId).callLeader(request, callback);
+        return CodeMapper.mayHaveCode(request)
+                ? uploader.callShard(shardId, request, callback)
+                : getRoute(shardId).callLeader(request, callback);
     }
 
     /** Opens the connection to the leader of {@code shardId} ahead of the first call. */

@@ -3,6 +3,7 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
@@ -66,15 +67,41 @@ public sealed interface DataRequest extends Request {
             @Nullable String controller,
             Slice sampleRecords,
             List<String> destinations)
-            implements DataRequest {}
+            implements DataRequest {
+        Reserve withGroups(List<GroupSpec> newGroups) {
+            return new Reserve(
+                    mailboxId,
+                    moveId,
+                    name,
+                    sourceShardId,
+                    sourceNode,
+                    newGroups,
+                    controller,
+                    sampleRecords,
+                    destinations);
+        }
+    }
 
     /**
      * Nodes only. Steps 3 and 5 of a move, answered with {@code Copied}. Chunk 0 of a higher {@code streamId} restarts
      * the copy, and the last chunk is sent only after the mailbox has departed.
+     *
+     * @param codes the code that the headers in {@code parts} omit
      */
     @Tag(6)
-    record CopyChunk(long mailboxId, long reservationId, long streamId, int chunkIndex, boolean last, Slice parts)
-            implements DataRequest {}
+    record CopyChunk(
+            long mailboxId,
+            long reservationId,
+            long streamId,
+            int chunkIndex,
+            boolean last,
+            Slice parts,
+            List<GroupCode> codes)
+            implements DataRequest {
+        CopyChunk withCodes(List<GroupCode> newCodes) {
+            return new CopyChunk(mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes);
+        }
+    }
 
     /** Nodes only. Asks the source whether a reservation can still be used; answered with {@code MoveState}. */
     @Tag(7)

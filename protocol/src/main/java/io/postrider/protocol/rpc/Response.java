@@ -9,6 +9,7 @@ public sealed interface Response
         permits Response.Done,
                 Response.NotLeader,
                 Response.Leading,
+                Response.MissingCode,
                 Failure,
                 DataResponse,
                 DirectoryResponse,
@@ -17,6 +18,10 @@ public sealed interface Response
 
     @Tag(1)
     record Done() implements Response {}
+
+    /** The leader ignored this copy of the request, because it lacks the referenced code with {@code key}. */
+    @Tag(60)
+    record MissingCode(String key) implements Response {}
 
     /**
      * This node does not lead the shard now. A request that it had already proposed may still apply.

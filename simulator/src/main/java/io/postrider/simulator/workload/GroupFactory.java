@@ -60,7 +60,9 @@ final class GroupFactory implements HistoryListener {
         };
         origins.add(new Origin(run, isCreation, history.getNowMs(), new ArrayList<>(), new HashSet<>()));
         GroupSpec.ErrorPolicy onError = cluster.getScheduler().drawElement(List.of(GroupSpec.ErrorPolicy.values()));
-        return HandlerRuntime.defineGroup(name, Integer.toString(origins.size() - 1), handlerMask, onError);
+        // Requests and log entries carry large code as a reference.
+        String padding = " ".repeat(origins.size() % 3 == 0 ? 4096 : 0);
+        return HandlerRuntime.defineGroup(name, (origins.size() - 1) + padding, handlerMask, onError);
     }
 
     MailboxSpec defineMailbox(String name, @Nullable Run run) {
@@ -121,7 +123,7 @@ final class GroupFactory implements HistoryListener {
     }
 
     private Origin getOrigin(GroupSpec spec) {
-        return origins.get(Integer.parseInt(new String(spec.code().content(), StandardCharsets.UTF_8)));
+        return origins.get(Integer.parseInt(new String(spec.code().content(), StandardCharsets.UTF_8).strip()));
     }
 
     /** Returns whether the cluster must still know the outcome of the request. */

@@ -133,7 +133,10 @@ final class RandomRequests {
             case "int", "Integer" -> (int) createNumber(name);
             case "long", "Long" -> createNumber(name);
             case "double" -> isExtreme() ? pickElement(List.of(Double.NaN, -1.0, 1e300)) : random.nextDouble();
-            case "String" -> pickElement(isExtreme() ? EXTREME_STRINGS : COMMON_STRINGS);
+            case "String" ->
+                name.equals("reference") && !isExtreme()
+                        ? ""
+                        : pickElement(isExtreme() ? EXTREME_STRINGS : COMMON_STRINGS);
             case "byte[]" -> createBytes();
             case "Slice" -> createRuns();
             case "RequestId" -> isExtreme() ? createRecord(type) : new RequestId(++lastSessionId, 1);
