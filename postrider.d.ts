@@ -34,7 +34,7 @@ declare function deleteMailbox(selector: Selector, options?: { force?: boolean }
 declare function listMailboxes(selector?: Selector, options?: CallOptions): MailboxDescription[];
 
 /** Describes a mailbox, or returns null for an unknown name. */
-declare function describeMailbox(name: string, options?: CallOptions): MailboxDescription | null;
+declare function describeMailbox(name: string, options?: CallOptions): MailboxDetails | null;
 
 // #endregion
 // #region Handler groups
@@ -522,6 +522,10 @@ interface MoveResult extends Required<Target> {
 interface MailboxDescription extends MoveResult {
   backlog: number;
   backlogBytes: number;
+  /** The age of the oldest event that a group, a subscription or a future first group has yet to take; 0 without one. */
+  oldestUnhandledAgeMs: number;
+  /** When the last message was accepted. */
+  lastMessageAtMs: number | null;
   groups: GroupDescription[];
   subscriptions: { name: string; nextOffset: number; backlog: number }[];
   /** The number of committed effects that are not yet delivered. */
@@ -535,11 +539,32 @@ interface MailboxDescription extends MoveResult {
   traffic: { site: string; messageCount: number }[];
 }
 
+/** The result of describeMailbox. */
+interface MailboxDetails extends MailboxDescription {
+  groups: GroupDetails[];
+  /** The 100 busiest. `recentMessageCount` covers the last one to two minutes. */
+  senders: { name: string; site: string; lastSequence: number; recentMessageCount: number; idleMinutes: number }[];
+}
+
+/** A group in the result of describeMailbox. */
+interface GroupDetails extends GroupDescription {
+  /** The params of the code that is running. */
+  params: any;
+  timerCount: number;
+  /** The next 100. `dueInMs` is negative while an expiration waits, and `repeatMs` is 0 for a single one. */
+  timers: { name: string; dueInMs: number; repeatMs: number }[];
+}
+
 /** The state of an attached group. */
 interface GroupDescription {
   name: string;
   state: 'active' | 'suspended' | 'detaching';
   backlog: number;
+  oldestUnhandledAgeMs: number;
+  /** The runs since the last move or failover. */
+  runCount: number;
+  /** The time of those runs, estimated from a sample every 4 to 8 ms. */
+  handlerTimeMs: number;
   /** The code that is running. */
   codeHash: string;
   /** The code of a replacement that waits behind the backlog. */

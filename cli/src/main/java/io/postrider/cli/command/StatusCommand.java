@@ -1,31 +1,35 @@
 package io.postrider.cli.command;
 
-import static io.postrider.server.view.Trees.createObject;
-
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.ClusterStatus;
-import io.postrider.protocol.cluster.NodeStatus;
-import io.postrider.protocol.model.ShardReport;
-import io.postrider.protocol.value.JsonValues;
-import io.postrider.server.view.Trees;
-import io.postrider.server.view.Views;
+import io.postrider.protocol.model.ErrorCode;
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code postrider status}. */
-@Command(
-        name = "status",
-        description = "Show health, nodes, moves in progress, suspended groups and under-replicated shards.")
-public final class StatusCommand implements Runnable {
-    private record Section(String key, String title, List<Map<String, @Nullable Object>> rows) {}
+@Command(name = "status", description = "Show health, machines, and the mailboxes that lag most or are hottest.")
+public final class StatusCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final long MIN_CALL_TIMEOUT_MS = 5000;
+    private static final int DEFAULT_TIMEOUT_SECONDS = 60;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
 
     @Mixin
     private final ClusterConnection connection = new ClusterConnection();
@@ -33,93 +37,102 @@ public final class StatusCommand implements Runnable {
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean printsJson;
 
+    @Option(names = "--all", description = "Print complete tables instead of the summary.")
+    private boolean printsAll;
+
+    @Option(names = "--wait", description = "Wait until the cluster is healthy, and exit with 1 if that times out.")
+    private boolean waits;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "COUNT",
+            description = "With --wait: also wait until this many nodes are up.")
+    private @Nullable Integer expectedNodeCount;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "With --wait: the longest wait (default: 60). 0 checks once.")
+    private @Nullable Integer timeoutSeconds;
+
     @Override
-    public void run() {
+    public Integer call() throws InterruptedException {
+        int nodeCount = resolveWaitOption("--nodes", expectedNodeCount, 0);
+        int timeout = resolveWaitOption("--timeout", timeoutSeconds, DEFAULT_TIMEOUT_SECONDS);
         try (connection) {
-            ClusterStatus status = connection.getClient().getStatus().join();
-            PrintWriter out = connection.getOutput().out();
-            Map<String, @Nullable Object> summary = createObject(
-                    "healthy", status.isHealthy(),
-                    "reasons", status.reasons(),
-                    "mailboxCount", sumReports(status, ShardReport::mailboxCount),
-                    "moveCount", sumReports(status, ShardReport::moveCount),
-                    "suspendedGroupCount", sumReports(status, ShardReport::suspendedGroupCount),
-                    "deadLetterCount", sumReports(status, ShardReport::deadLetterCount));
-            if (printsJson) {
-                listSections(status).forEach(section -> summary.put(section.key(), section.rows()));
-                out.println(JsonValues.toJson(Trees.encodeTree(summary)));
-                return;
+            if (waits) {
+                return waitUntilReady(nodeCount, timeout);
             }
-            out.printf(
-                    "The cluster is %s: %s mailboxes, %s moves, %s suspended groups, %s dead letters%n",
-                    status.isHealthy() ? "healthy" : "unhealthy",
-                    summary.get("mailboxCount"),
-                    summary.get("moveCount"),
-                    summary.get("suspendedGroupCount"),
-                    summary.get("deadLetterCount"));
-            status.reasons().forEach(reason -> out.println("  - " + Output.escapeControlCharacters(reason)));
-            listSections(status).stream()
-                    .filter(section -> !section.rows().isEmpty())
-                    .forEach(section -> printSection(out, section));
+            printStatus(connection.getClient().getStatus().join());
+            return ExitCode.OK;
         }
     }
 
-    private static long sumReports(ClusterStatus status, ToLongFunction<ShardReport> getCount) {
-        return status.reports().stream().mapToLong(getCount).sum();
-    }
-
-    private static List<Section> listSections(ClusterStatus status) {
-        var moves = status.reports().stream()
-                .flatMap(report -> report.moves().stream())
-                .map(move -> createObject("mailbox", move.mailbox(), "phase", move.phase(), "ageMs", move.ageMs()));
-        var suspendedGroups = status.reports().stream()
-                .flatMap(report -> report.problems().stream())
-                .filter(problem -> problem.kind() == ShardReport.Problem.Kind.SUSPENDED_GROUP)
-                .map(problem -> createObject(
-                        "mailbox", problem.mailbox(), "group", problem.group(), "error", problem.detail()));
-        var shards = status.degradedShards().stream()
-                .map(shard -> createObject(
-                        "shardId", shard.shardId(),
-                        "hasLeader", shard.hasLeader(),
-                        "liveReplicaCount", shard.liveReplicaCount(),
-                        "reason", shard.reason()));
-        return List.of(
-                new Section(
-                        "nodes",
-                        "Nodes",
-                        status.nodes().stream().map(StatusCommand::describeNode).toList()),
-                new Section("moves", "Moves in progress", moves.toList()),
-                new Section("suspendedGroups", "Suspended groups", suspendedGroups.toList()),
-                new Section("underReplicatedShards", "Under-replicated shards", shards.toList()));
-    }
-
-    private static Map<String, @Nullable Object> describeNode(NodeStatus node) {
-        Map<String, @Nullable Object> view = Views.describeNode(node);
-        view.put("mailboxCount", node.mailboxCount());
-        view.put("pid", node.process().pid());
-        view.put("httpUrl", node.process().httpUrl());
-        view.put("dataDir", node.process().dataDirectory());
-        return view;
-    }
-
-    private static void printSection(PrintWriter out, Section section) {
-        List<List<String>> rows = new ArrayList<>();
-        rows.add(List.copyOf(section.rows().getFirst().keySet()));
-        for (Map<String, @Nullable Object> row : section.rows()) {
-            rows.add(row.values().stream()
-                    .map(cell -> Output.escapeControlCharacters(String.valueOf(cell)))
-                    .toList());
+    private int resolveWaitOption(String name, @Nullable Integer value, int defaultValue) {
+        if (value != null && (!waits || value < 0)) {
+            throw new ParameterException(
+                    spec.commandLine(), name + (waits ? " " + value + " is negative" : " needs --wait"));
         }
-        StringBuilder format = new StringBuilder();
-        for (int column = 0; column < rows.getFirst().size(); column++) {
-            int width = 0;
-            for (List<String> row : rows) {
-                width = Math.max(width, row.get(column).length());
+        return value == null ? defaultValue : value;
+    }
+
+    private int waitUntilReady(int nodeCount, int timeout) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeout);
+        while (true) {
+            ClusterStatus status = null;
+            String obstacle;
+            try {
+                long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime());
+                status = connection
+                        .getClient()
+                        .withOptions(CallOptions.DEFAULT.withTimeoutMs(Math.max(MIN_CALL_TIMEOUT_MS, remainingMs)))
+                        .getStatus()
+                        .join();
+                obstacle = findObstacle(status, nodeCount);
+            } catch (PostriderException | CompletionException exception) {
+                Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+                if (!(cause instanceof PostriderException failure)
+                        || (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.TIMEOUT)) {
+                    throw exception;
+                }
+                obstacle = String.valueOf(failure.getMessage());
             }
-            format.append("  %-").append(width).append('s');
+            if (obstacle == null || System.nanoTime() - deadlineNs >= 0) {
+                if (status != null) {
+                    printStatus(status);
+                }
+                if (obstacle != null) {
+                    spec.commandLine()
+                            .getErr()
+                            .println("postrider: the cluster is not ready after " + timeout + " s: "
+                                    + Output.escapeControlCharacters(obstacle));
+                }
+                return obstacle == null ? ExitCode.OK : ExitCode.SOFTWARE;
+            }
+            // A poll contacts every node, so its interval grows with the cluster.
+            Thread.sleep(
+                    POLL_INTERVAL.plusMillis(status == null ? 0 : status.nodes().size()));
         }
-        out.println("\n" + section.title());
-        rows.forEach(
-                row -> out.println(format.toString().formatted(row.toArray()).stripTrailing()));
+    }
+
+    private static @Nullable String findObstacle(ClusterStatus status, int nodeCount) {
+        if (status.countUpNodes() < nodeCount) {
+            return status.countUpNodes() + " of " + nodeCount + " expected nodes are up";
+        }
+        if (!status.isHealthy()) {
+            return status.reasons().getFirst();
+        }
+        return status.settled() ? null : "replicas or leaders are still being relocated";
+    }
+
+    private void printStatus(ClusterStatus status) {
+        PrintWriter out = connection.getOutput().out();
+        if (printsJson) {
+            StatusPrinter.printJson(out, status);
+        } else if (printsAll) {
+            StatusPrinter.printAll(out, status);
+        } else {
+            StatusPrinter.printSummary(out, status);
+        }
     }
 }

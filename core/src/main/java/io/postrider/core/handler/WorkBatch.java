@@ -66,6 +66,9 @@ public final class WorkBatch {
         public List<String> timerNames = List.of();
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
         public boolean mustCommit;
+
+        /** Set by the worker: the time of the watchdog's ticks that fell into this task. */
+        public int sampledTimeMs;
     }
 
     /** Appends a task whose fields the caller must set. */

@@ -67,6 +67,10 @@ public final class Channel {
                 id, sender.identity(), getLastSequence(), sweptSequence, earlierSweptSequence, idleMinutes, closed);
     }
 
+    public int getIdleMinutes() {
+        return getLastSequence() == sweptSequence ? idleMinutes : 0;
+    }
+
     public long getRecentMessageCount() {
         return getLastSequence() - earlierSweptSequence;
     }

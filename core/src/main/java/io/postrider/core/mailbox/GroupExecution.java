@@ -72,9 +72,16 @@ public abstract class GroupExecution {
     /** While a move waits for this group, it starts no slow run once it has proposed this offset. */
     public long departureOffset = Long.MAX_VALUE;
 
+    /** The runs under the current leader, and their sampled time. */
+    public long completedRunCount;
+
+    public long handlerTimeMs;
+
     /** Forgets the scheduler of an earlier term. */
     public void clearExecution() {
         laneIndex = 0;
+        completedRunCount = 0;
+        handlerTimeMs = 0;
         slot = NONE;
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;

@@ -53,6 +53,13 @@ public final class LiveTimers {
         }
     }
 
+    public List<Timer> listNextTimers(int maxCount) {
+        return setEntries.stream()
+                .limit(maxCount)
+                .map(entry -> new Timer(entry.name, entry.dueMs, entry.repeatMs, 0, false))
+                .toList();
+    }
+
     public int getCount() {
         return setEntries.size();
     }

@@ -36,6 +36,15 @@ public abstract class MailboxHotFields extends Inbox {
     /** Set on the leader while a move copies this mailbox. Not replicated. */
     public @Nullable ChangeTracker changeTracker;
 
+    /** When the last message was accepted, or 0. */
+    public long lastMessageAtMs;
+
+    /** The leader's window that {@link #windowMessageCount} and {@link #isAmongHottest} belong to. Not replicated. */
+    public int rateWindowId;
+
+    public int windowMessageCount;
+    public boolean isAmongHottest;
+
     /** The size of the outbox's entries. */
     long outboxBytes;
 

@@ -188,6 +188,10 @@ final class HandlerScheduler {
     }
 
     private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result, long nowMs) {
+        if (task.sampledTimeMs != 0) {
+            group.handlerTimeMs += task.sampledTimeMs;
+            leadership.counters.handlerTimeMs += task.sampledTimeMs;
+        }
         switch (result) {
             case null -> deferCommit(lane, group, task, List.of(), nowMs);
             case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
@@ -250,6 +254,7 @@ final class HandlerScheduler {
             group.executedOffset += runCount;
         }
         leadership.counters.handlerRuns += runCount;
+        group.completedRunCount += runCount;
         LanePolicy.adjustRunLimit(group, task, runCount);
         return otherEffects;
     }

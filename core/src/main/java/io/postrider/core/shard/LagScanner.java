@@ -2,82 +2,99 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.ShardReport.LaggingMailbox;
 import io.postrider.protocol.model.ShardReport.Problem;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the groups whose handlers are stuck or far behind. It scans for a report, so messages pay nothing for it. */
+/** Finds the groups whose handlers are stuck or behind. It scans for a report, so messages pay nothing for it. */
 final class LagScanner {
     private static final long MAX_LAG_MS = 10_000;
-    private static final int MAX_LISTED = 100;
+    private static final long MIN_LISTED_LAG_MS = 1000;
+    private static final int LAGGING_COUNT = 10;
 
     /** Limits the scans of a large shard to about a thousandth of its loop's time. */
     private static final int MAILBOXES_PER_INTERVAL_MS = 10;
 
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
+    private @Nullable Scan lastScan;
 
-    private List<Problem> problems = List.of();
-    private long scannedAtMs;
-
-    private record Lag(Group group, boolean isStuck, long durationMs) {}
+    private record Lag(Group group, long durationMs, long backlog) {}
 
     LagScanner(Leadership leadership, HandlerScheduler scheduler) {
         this.leadership = leadership;
         this.scheduler = scheduler;
-        scannedAtMs = leadership.getMonotonicMs();
     }
 
-    /** Returns the stuck groups, and then those that lag most. */
-    List<Problem> listProblems() {
-        long nowMs = leadership.getMonotonicMs();
-        if (nowMs - scannedAtMs >= leadership.state.getMailboxes().size() / MAILBOXES_PER_INTERVAL_MS) {
-            scannedAtMs = nowMs;
-            problems = scanGroups().stream()
-                    .sorted(Comparator.comparing(Lag::isStuck)
-                            .thenComparingLong(Lag::durationMs)
-                            .reversed())
-                    .limit(MAX_LISTED)
-                    .map(LagScanner::describeLag)
-                    .toList();
+    /** Adds the stuck and lagging groups to {@code problems}, and returns the mailboxes that lag most. */
+    List<LaggingMailbox> reportLags(ProblemList problems) {
+        if (lastScan == null
+                || leadership.getMonotonicMs() - lastScan.startMs
+                        >= leadership.state.getMailboxes().size() / MAILBOXES_PER_INTERVAL_MS) {
+            lastScan = new Scan();
+            leadership.state.getMailboxes().forEach(lastScan::addMailbox);
         }
-        return problems;
+        for (Lag lag : lastScan.stuckGroups.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.STUCK_HANDLER,
+                    lag.group.mailbox.name,
+                    lag.group.getName(),
+                    () -> "its handler, or another on the same worker, has not returned for " + lag.durationMs + " ms");
+        }
+        for (Lag lag : lastScan.lateGroups.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.LAGGING_GROUP,
+                    lag.group.mailbox.name,
+                    lag.group.getName(),
+                    () -> lag.backlog + " events are unhandled; the oldest was accepted " + lag.durationMs + " ms ago");
+        }
+        problems.setCount(Problem.Kind.STUCK_HANDLER, lastScan.stuckCount);
+        problems.setCount(Problem.Kind.LAGGING_GROUP, lastScan.lateCount);
+        return lastScan.mailboxes.listItems();
     }
 
-    private List<Lag> scanGroups() {
-        long wallClockMs = leadership.context.loop().getWallClockMs();
-        List<Lag> lags = new ArrayList<>();
-        for (Mailbox mailbox : leadership.state.getMailboxes()) {
+    private final class Scan {
+        final long startMs = leadership.getMonotonicMs();
+        final long wallClockMs = leadership.context.loop().getWallClockMs();
+        final TopList<Lag> stuckGroups =
+                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
+        final TopList<Lag> lateGroups =
+                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
+        final TopList<LaggingMailbox> mailboxes =
+                new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
+        int stuckCount;
+        int lateCount;
+
+        void addMailbox(Mailbox mailbox) {
+            if (mailbox.inbox.getEventCount() == 0 && !mailbox.hasPendingStop()) {
+                return;
+            }
+            Lag worst = null;
             for (Group group : mailbox.groups) {
                 long runningMs = scheduler.getRunningMs(group);
+                Lag lag =
+                        new Lag(group, Descriptions.measureLagMs(group, wallClockMs), Descriptions.countBacklog(group));
                 if (runningMs > MAX_LAG_MS) {
-                    lags.add(new Lag(group, true, runningMs));
-                } else if (group.error == null && group.executedOffset < mailbox.inbox.getNextOffset()) {
-                    long ageMs = wallClockMs
-                            - mailbox.inbox.readEvent(group.executedOffset).acceptedAtMs();
-                    if (ageMs > MAX_LAG_MS) {
-                        lags.add(new Lag(group, false, ageMs));
-                    }
+                    stuckCount++;
+                    stuckGroups.addItem(new Lag(group, runningMs, lag.backlog));
+                } else if (group.error == null && lag.durationMs > MAX_LAG_MS) {
+                    lateCount++;
+                    lateGroups.addItem(lag);
+                }
+                if (lag.durationMs >= MIN_LISTED_LAG_MS && (worst == null || lag.durationMs > worst.durationMs)) {
+                    worst = lag;
                 }
             }
+            if (worst != null) {
+                mailboxes.addItem(new LaggingMailbox(
+                        mailbox.name,
+                        worst.group.getName(),
+                        worst.durationMs,
+                        worst.backlog,
+                        worst.group.error != null));
+            }
         }
-        return lags;
-    }
-
-    private static Problem describeLag(Lag lag) {
-        Group group = lag.group();
-        long eventCount = group.mailbox.inbox.getNextOffset() - group.executedOffset;
-        return lag.isStuck()
-                ? new Problem(
-                        Problem.Kind.STUCK_HANDLER,
-                        group.mailbox.name,
-                        group.getName(),
-                        "its handler, or another on the same worker, has not returned for " + lag.durationMs() + " ms")
-                : new Problem(
-                        Problem.Kind.LAGGING_GROUP,
-                        group.mailbox.name,
-                        group.getName(),
-                        eventCount + " events are unhandled; the oldest was accepted " + lag.durationMs() + " ms ago");
     }
 }

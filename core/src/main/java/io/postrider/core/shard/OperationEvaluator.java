@@ -119,9 +119,9 @@ final class OperationEvaluator {
             case Operation.MeasureDelay _ ->
                 new OperationResult.Delay(
                         scheduler.timers.measureDelayMs(mailbox), UpstreamWatermarks.listUpstreamMailboxes(mailbox));
-            case Operation.Describe _ ->
+            case Operation.Describe(boolean isDetailed) ->
                 new OperationResult.Described(
-                        Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox)));
+                        Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
             case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
             case Operation.Poll poll -> pollMessages(mailbox, poll);
@@ -177,10 +177,12 @@ final class OperationEvaluator {
                 targetOffset,
                 Arrays.stream(mailbox.groups)
                         .filter(group -> group.error != null)
-                        .map(Descriptions::describeGroup)
+                        .map(group -> Descriptions.describeGroup(
+                                group, leadership.context.loop().getWallClockMs()))
                         .toList(),
                 mailbox.getRoutes().stream().map(route -> route.destination).toList(),
-                Descriptions.summarizeDeadLetters(mailbox),
+                Descriptions.summarizeDeadLetters(
+                        mailbox, leadership.context.loop().getWallClockMs()),
                 mailbox.outbox == null ? 0 : mailbox.outbox.getCompletedCount(),
                 mailbox.hasHandler(Handler.DETACH));
     }

@@ -8,6 +8,7 @@ final class ShardCounters {
     long acceptedMessages;
     long acceptedBytes;
     long handlerRuns;
+    long handlerTimeMs;
     long commits;
     long handlerFailures;
     long completedMoves;
@@ -20,6 +21,7 @@ final class ShardCounters {
                 commits,
                 handlerFailures,
                 completedMoves,
-                stages.listHistograms());
+                stages.listHistograms(),
+                handlerTimeMs);
     }
 }

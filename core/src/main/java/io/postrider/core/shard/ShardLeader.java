@@ -162,6 +162,7 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMailboxAdded(Mailbox mailbox) {
         predictor.onMailboxAdded(mailbox);
+        reporter.onMailboxAdded(mailbox);
         for (Group group : mailbox.groups) {
             onGroupReset(group);
         }

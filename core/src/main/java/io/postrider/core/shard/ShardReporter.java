@@ -6,7 +6,6 @@ import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.model.ShardReport.Problem;
 import io.postrider.protocol.rpc.Failure;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,9 +14,7 @@ import java.util.List;
 /** Tracks the hottest and the unhealthy mailboxes, so that a report does not visit every mailbox. */
 final class ShardReporter {
     private static final int MAX_LISTED = 100;
-    private static final int HOTTEST_COUNT = 10;
-    private static final int MAX_SAMPLED_MAILBOXES = 2048;
-    private static final long WINDOW_MS = 5000;
+
     private static final long STALLED_MOVE_MS = 10_000;
 
     private final Leadership leadership;
@@ -26,16 +23,10 @@ final class ShardReporter {
     private final long backlogWarningBytes;
     private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2IntOpenHashMap sampledCounts = new Long2IntOpenHashMap();
-    private List<ShardReport.HotMailbox> hottest = List.of();
-    private long windowStartMs;
+    private final RateTracker rates;
 
     /** The node's limit at the last report. */
     private long maxBacklogCount = Long.MAX_VALUE;
-
-    private int sampleInterval = 1;
-    private int unsampledCount;
-    private int nextSampleCount = 1;
 
     ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler) {
         this.leadership = leadership;
@@ -43,7 +34,7 @@ final class ShardReporter {
         lags = new LagScanner(leadership, scheduler);
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
-        windowStartMs = leadership.getMonotonicMs();
+        rates = new RateTracker(leadership);
     }
 
     void countMessages(Mailbox mailbox, int messageCount) {
@@ -51,10 +42,11 @@ final class ShardReporter {
         if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
             suspects.put(mailbox.id, mailbox);
         }
-        unsampledCount += messageCount;
-        if (unsampledCount >= nextSampleCount) {
-            sample(mailbox);
-        }
+        rates.countMessages(mailbox, messageCount);
+    }
+
+    void onMailboxAdded(Mailbox mailbox) {
+        rates.onMailboxAdded(mailbox);
     }
 
     void onMailboxChanged(Mailbox mailbox) {
@@ -72,13 +64,12 @@ final class ShardReporter {
     }
 
     ShardReport createReport() {
-        rotateWindow();
         maxBacklogCount = growth.budget.getMaxBacklogCount(false);
         suspects.values().removeIf(mailbox -> !isUnhealthy(mailbox));
-        List<Problem> problems = new ArrayList<>();
+        ProblemList problems = new ProblemList();
         Failure shortage = growth.budget.checkSpace();
         if (shortage != null) {
-            problems.add(new Problem(
+            problems.addProblem(new Problem(
                     Problem.Kind.HEAP_SHORTAGE,
                     "",
                     "",
@@ -92,11 +83,9 @@ final class ShardReporter {
                 suspendedCount += group.error == null ? 0 : 1;
             }
             deadLetterCount += mailbox.getDeadLetters().size();
-            if (problems.size() < MAX_LISTED) {
-                addProblems(mailbox, problems);
-            }
+            addProblems(mailbox, problems);
         }
-        problems.addAll(lags.listProblems());
+        List<ShardReport.LaggingMailbox> lagging = lags.reportLags(problems);
         List<OutgoingMove> outgoing = moves.listMoves();
         List<ShardReport.Move> listedMoves = new ArrayList<>();
         for (OutgoingMove move : outgoing.subList(0, Math.min(MAX_LISTED, outgoing.size()))) {
@@ -106,7 +95,7 @@ final class ShardReporter {
                     move.getPhaseName(),
                     leadership.getMonotonicMs() - move.startMs));
             if (move.getIdleMs() > STALLED_MOVE_MS) {
-                problems.add(new Problem(
+                problems.addProblem(new Problem(
                         Problem.Kind.STALLED_MOVE,
                         move.mailbox.name,
                         "",
@@ -123,9 +112,11 @@ final class ShardReporter {
                 outgoing.size(),
                 leadership.log.isDiskFull(),
                 leadership.counters.toTotals(),
-                problems,
+                problems.listed,
                 listedMoves,
-                hottest);
+                rates.getHottest(),
+                problems.listCounts(),
+                lagging);
     }
 
     private boolean isUnhealthy(Mailbox mailbox) {
@@ -140,31 +131,30 @@ final class ShardReporter {
         return mailbox.inbox.getEventCount() > maxBacklogCount;
     }
 
-    private void addProblems(Mailbox mailbox, List<Problem> problems) {
+    private void addProblems(Mailbox mailbox, ProblemList problems) {
         for (Group group : mailbox.groups) {
             if (group.error != null) {
-                problems.add(new Problem(
-                        Problem.Kind.SUSPENDED_GROUP, mailbox.name, group.getName(), group.error.message()));
+                problems.addProblem(Problem.Kind.SUSPENDED_GROUP, mailbox.name, group.getName(), group.error::message);
             }
         }
         List<DeadLetter> letters = mailbox.getDeadLetters();
         if (!letters.isEmpty()) {
-            problems.add(new Problem(
+            problems.addProblem(
                     Problem.Kind.DEAD_LETTERS,
                     mailbox.name,
                     letters.getLast().group(),
-                    letters.size() + " dead letters; the last: "
-                            + letters.getLast().error().message()));
+                    () -> letters.size() + " dead letters; the last: "
+                            + letters.getLast().error().message());
         }
         if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
-            problems.add(new Problem(
+            problems.addProblem(new Problem(
                     Problem.Kind.BACKLOG_NEAR_LIMIT,
                     mailbox.name,
                     "",
                     "the backlog has " + mailbox.inbox.getByteCount() + " bytes; maxBacklogBytes is "
                             + leadership.context.getLimits().maxBacklogBytes()));
         } else if (isBacklogAboveShare(mailbox)) {
-            problems.add(new Problem(
+            problems.addProblem(new Problem(
                     Problem.Kind.BACKLOG_NEAR_LIMIT,
                     mailbox.name,
                     "",
@@ -172,7 +162,7 @@ final class ShardReporter {
                             + maxBacklogCount));
         }
         if (growth.hasPausedGroup(mailbox)) {
-            problems.add(describePause(mailbox));
+            problems.addProblem(describePause(mailbox));
         }
     }
 
@@ -191,38 +181,5 @@ final class ShardReporter {
                 "",
                 "handlers are paused: " + growth.describePause(mailbox) + refusal,
                 refusingMailbox);
-    }
-
-    /** Attributes the messages since the last sample to this mailbox. Random intervals avoid aliasing. */
-    private void sample(Mailbox mailbox) {
-        rotateWindow();
-        if (sampledCounts.size() < MAX_SAMPLED_MAILBOXES || sampledCounts.containsKey(mailbox.id)) {
-            sampledCounts.addTo(mailbox.id, unsampledCount);
-        }
-        unsampledCount = 0;
-        nextSampleCount = 1 + leadership.context.loop().getRandom().nextInt(sampleInterval);
-        sampleInterval = Math.min(sampleInterval + 1, 1024);
-    }
-
-    private void rotateWindow() {
-        long elapsedMs = leadership.getMonotonicMs() - windowStartMs;
-        if (elapsedMs < WINDOW_MS) {
-            return;
-        }
-        List<ShardReport.HotMailbox> rates = new ArrayList<>();
-        sampledCounts.forEach((mailboxId, count) -> {
-            Mailbox mailbox = leadership.state.findMailbox(mailboxId);
-            if (mailbox != null) {
-                rates.add(new ShardReport.HotMailbox(mailbox.name, count * 1000.0 / elapsedMs));
-            }
-        });
-        hottest = rates.stream()
-                .sorted(Comparator.comparingDouble(ShardReport.HotMailbox::messagesPerSecond)
-                        .reversed())
-                .limit(HOTTEST_COUNT)
-                .toList();
-        sampledCounts.clear();
-        sampleInterval = 1;
-        windowStartMs += elapsedMs;
     }
 }

@@ -101,6 +101,7 @@ final class AppendApplier {
         }
         destination.acceptMessage(state.timeMs, sequence, body, 0, body.length);
         destination.recordChannelChange(route.channelId);
+        destination.lastMessageAtMs = state.timeMs;
         state.listener.onSendDelivered(source, route, destination, body.length);
         state.listener.onMessagesAccepted(destination, 1);
         return true;
@@ -126,6 +127,7 @@ final class AppendApplier {
         Reason reason = acceptMessages(mailbox, array, position, startsAsPredicted);
         if (mailbox.getSelectedSequence() != previousSequence) {
             mailbox.recordChannelChange(channelId);
+            mailbox.lastMessageAtMs = state.timeMs;
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
         checkPrediction(mailbox, startsAsPredicted && reason == null);

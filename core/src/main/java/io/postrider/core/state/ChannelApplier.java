@@ -53,7 +53,9 @@ final class ChannelApplier {
         if (!Ownership.isOperator(close.owner()) && !close.owner().equals(sender.owner())) {
             return Ownership.createRefusal("sender", sender.name(), sender.owner(), close.owner());
         }
-        if (sender.kind() == SenderIdentity.Kind.UNNAMED && !sender.site().isEmpty()) {
+        // Format 1 has no owner, and drops the traffic of a sender without a site at once.
+        boolean keepsTraffic = !sender.site().isEmpty() || !close.owner().isEmpty();
+        if (sender.kind() == SenderIdentity.Kind.UNNAMED && keepsTraffic) {
             channel.closed = true;
             mailbox.recordChannelChange(channel.id);
         } else {

@@ -123,7 +123,7 @@ public class ClusterClient {
         return runner.runCall(
                 "listMailboxes",
                 options.withAllowEmpty(true),
-                call -> selections.describeSelection(call, selector, call::complete));
+                call -> selections.describeSelection(call, selector, false, call::complete));
     }
 
     public final CompletableFuture<Optional<MailboxInfo>> describeMailbox(String name) {
@@ -132,6 +132,7 @@ public class ClusterClient {
             selections.describeSelection(
                     call,
                     Selector.of(name),
+                    true,
                     infos -> call.complete(infos.stream().findFirst()));
         });
     }
@@ -225,6 +226,7 @@ public class ClusterClient {
             selections.describeSelection(
                     call,
                     selector,
+                    false,
                     infos -> call.setStep(new ClusterAdmin(router, call::finish)
                             .listLiveSites(sites ->
                                     call.complete(PlacementCalls.planMoves(infos, sites, maxMoves, minGain)))));

@@ -47,13 +47,13 @@ final class SelectionCalls {
                 mailboxes -> new BulkRun<>(router, sessions, call, mailboxes, onSucceeded).startItems(action));
     }
 
-    void describeSelection(Call<?> call, Selector selector, Consumer<List<MailboxInfo>> callback) {
+    void describeSelection(Call<?> call, Selector selector, boolean isDetailed, Consumer<List<MailboxInfo>> callback) {
         Function<OperationResult, MailboxDescription> converter =
                 result -> ((OperationResult.Described) result).description();
         executeOperation(
                 call,
                 selector,
-                new Operation.Describe(),
+                new Operation.Describe(isDetailed),
                 converter,
                 descriptions -> router.getTargets()
                         .runWithRecentTopology(() -> callback.accept(descriptions.values().stream()

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the topology with the reports of the reachable nodes. */
 final class StatusBuilder {
-    private static final int MAX_REASONS_PER_KIND = 10;
 
     private final TopologySnapshot topology;
     private final Map<Long, NodeReport> reportsByNode = new HashMap<>();
@@ -73,7 +72,7 @@ final class StatusBuilder {
                 degradedShards.add(degraded);
             }
         }
-        List<String> reasons = new ArrayList<>();
+        List<ClusterStatus.ReasonGroup> reasons = new ArrayList<>();
         for (boolean hasLeader : new boolean[] {false, true}) {
             addReasons(
                     reasons,
@@ -98,13 +97,18 @@ final class StatusBuilder {
 
         addReasons(reasons, WaitCycles.describeCycles(problems));
         for (ShardReport.Problem.Kind kind : ShardReport.Problem.Kind.values()) {
-            addReasons(
-                    reasons,
-                    problems.stream()
-                            .filter(problem -> problem.kind() == kind)
-                            .map(StatusBuilder::describeProblem)
-                            .distinct()
-                            .toList());
+            List<String> instances = problems.stream()
+                    .filter(problem -> problem.kind() == kind)
+                    .map(StatusBuilder::describeProblem)
+                    .distinct()
+                    .toList();
+            // Each shard of a node reports the same shortage.
+            long count = kind == ShardReport.Problem.Kind.HEAP_SHORTAGE
+                    ? instances.size()
+                    : reports.stream()
+                            .mapToLong(report -> report.problemCounts().get(kind.ordinal()))
+                            .sum();
+            addReasons(reasons, instances, count);
         }
         return new ClusterStatus(reasons, isSettled(), listNodes(), degradedShards, reports);
     }
@@ -249,10 +253,14 @@ final class StatusBuilder {
                 : "mailbox '" + problem.mailbox() + "' " + summary + ": " + problem.detail();
     }
 
-    private static void addReasons(List<String> reasons, List<String> instances) {
-        reasons.addAll(instances.subList(0, Math.min(instances.size(), MAX_REASONS_PER_KIND)));
-        if (instances.size() > MAX_REASONS_PER_KIND) {
-            reasons.add("and " + (instances.size() - MAX_REASONS_PER_KIND) + " more of this kind");
+    private static void addReasons(List<ClusterStatus.ReasonGroup> reasons, List<String> instances) {
+        addReasons(reasons, instances, instances.size());
+    }
+
+    private static void addReasons(List<ClusterStatus.ReasonGroup> reasons, List<String> instances, long count) {
+        if (!instances.isEmpty()) {
+            reasons.add(new ClusterStatus.ReasonGroup(
+                    instances.stream().limit(ClusterStatus.MAX_REASONS_PER_KIND).toList(), count));
         }
     }
 }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param movePhase {@code reserving}, {@code copying} or {@code departing}; null without a move
  * @param traffic messages accepted in the last one to two minutes, by the senders' sites
+ * @param oldestUnhandledAgeMs the age of the oldest event in the backlog, or 0 without one
+ * @param lastMessageAtMs when the last message was accepted, or 0 before the first
+ * @param details null in a list of mailboxes
  */
 public record MailboxDescription(
         String name,
@@ -23,8 +26,16 @@ public record MailboxDescription(
         int channelCount,
         @Nullable String movePhase,
         boolean deleting,
-        List<SiteTraffic> traffic) {
-    /** An attached group. Its state is {@code active}, {@code suspended} or {@code detaching}. */
+        List<SiteTraffic> traffic,
+        long oldestUnhandledAgeMs,
+        long lastMessageAtMs,
+        @Nullable Details details) {
+    /**
+     * An attached group. Its state is {@code active}, {@code suspended} or {@code detaching}.
+     *
+     * @param runCount the runs since the last move or failover
+     * @param handlerTimeMs the time of those runs, estimated from samples
+     */
     public record Group(
             String name,
             String state,
@@ -32,7 +43,22 @@ public record MailboxDescription(
             String codeHash,
             long briefcaseBytes,
             @Nullable HandlerError error,
-            @Nullable String pendingCodeHash) {}
+            @Nullable String pendingCodeHash,
+            long oldestUnhandledAgeMs,
+            long runCount,
+            long handlerTimeMs) {}
+
+    /** The 100 busiest senders, and an item for each group in the same order. */
+    public record Details(List<Sender> senders, List<GroupDetails> groups) {}
+
+    /** {@code recentMessageCount} covers the last one to two minutes. */
+    public record Sender(String name, String site, long lastSequence, long recentMessageCount, int idleMinutes) {}
+
+    /** The encoded params of the running code, and the next 100 timers. */
+    public record GroupDetails(byte @Nullable [] params, int timerCount, List<PendingTimer> timers) {}
+
+    /** {@code dueInMs} is negative while the expiration waits, and {@code repeatMs} is 0 for a single one. */
+    public record PendingTimer(String name, long dueInMs, long repeatMs) {}
 
     public record Subscription(String name, long nextOffset, long backlog) {}
 }

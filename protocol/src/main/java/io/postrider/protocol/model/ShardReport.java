@@ -5,7 +5,9 @@ import java.util.List;
 /**
  * The state of a data shard as its leader sees it. Totals count from the start of this replica's process.
  *
- * @param problems up to 100 of the mailboxes that make the cluster unhealthy
+ * @param problems up to 100 of each kind
+ * @param problemCounts all problems, by the ordinal of their kind
+ * @param lagging the ten mailboxes with the oldest unhandled events, if those are at least a second old
  * @param moves up to 100 of the moves in progress
  */
 public record ShardReport(
@@ -20,7 +22,9 @@ public record ShardReport(
         Totals totals,
         List<Problem> problems,
         List<Move> moves,
-        List<HotMailbox> hottest) {
+        List<HotMailbox> hottest,
+        List<Integer> problemCounts,
+        List<LaggingMailbox> lagging) {
     /** Work done as the leader. */
     public record Totals(
             long acceptedMessages,
@@ -29,7 +33,8 @@ public record ShardReport(
             long commits,
             long handlerFailures,
             long completedMoves,
-            List<StageLatency> stages) {}
+            List<StageLatency> stages,
+            long handlerTimeMs) {}
 
     /**
      * A reason why the cluster is unhealthy.
@@ -55,6 +60,10 @@ public record ShardReport(
 
     public record Move(String mailbox, int destinationShardId, String phase, long ageMs) {}
 
-    /** A rate estimated from samples of the last seconds. */
+    /** The group of a mailbox that has its oldest unhandled event. */
+    public record LaggingMailbox(
+            String mailbox, String group, long oldestUnhandledAgeMs, long backlog, boolean suspended) {}
+
+    /** The rate in the last complete window of 10 s. */
     public record HotMailbox(String mailbox, double messagesPerSecond) {}
 }

@@ -60,6 +60,19 @@ public record StageLatency(Stage stage, List<Long> bucketCounts, long totalMicro
         return getUpperBoundMs(index);
     }
 
+    /** Assumes evenly spread samples within a bucket, as Prometheus does. The histogram must not be empty. */
+    public double interpolateQuantileMs(double quantile) {
+        double remainingCount = quantile * countSamples();
+        int index = 0;
+        while (remainingCount > getBucketCount(index)) {
+            remainingCount -= getBucketCount(index++);
+        }
+        double lowerMs = index == 0 ? 0 : getUpperBoundMs(index - 1);
+        return index == BUCKET_COUNT - 1
+                ? lowerMs
+                : lowerMs + (getUpperBoundMs(index) - lowerMs) * remainingCount / getBucketCount(index);
+    }
+
     /** Returns the sum with {@code other} if {@code sign} is 1, and the difference if it is -1. */
     public StageLatency addSamples(StageLatency other, int sign) {
         return new StageLatency(

@@ -46,7 +46,7 @@ public sealed interface Operation {
 
     /** Returns {@code Described}. */
     @Tag(5)
-    record Describe() implements Read {}
+    record Describe(boolean isDetailed) implements Read {}
 
     @Tag(6)
     record AttachGroups(List<GroupSpec> groups) implements Deduplicated {}

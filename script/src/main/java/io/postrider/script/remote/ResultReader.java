@@ -37,6 +37,9 @@ final class ResultReader {
             Item item = WorkerProtocol.readItem(input);
             if (item.compareTo(Item.COMMITTED) < 0) {
                 effects.add(WorkerProtocol.readEffect(item, input));
+            } else if (item == Item.TICKS) {
+                WorkBatch.Task task = batch.getTask(input.readVarInt());
+                task.sampledTimeMs = input.readVarInt() * WorkerProtocol.TICK_MS;
             } else {
                 int taskIndex = input.readVarInt();
                 batch.results.add(readResult(item, input, taskIndex, batch.getTask(taskIndex)));

@@ -79,7 +79,9 @@ public final class WorkerProtocol {
         PREEMPTED,
         EVICTED,
         /** Has a message and a stack. */
-        FAILED
+        FAILED,
+        /** Not a result: the index of a task, and the number of ticks that fell into it. */
+        TICKS
     }
 
     /** Pages are a count, and an id and bytes for each. A deleted page has no bytes. */

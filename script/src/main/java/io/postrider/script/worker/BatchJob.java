@@ -152,9 +152,9 @@ final class BatchJob implements Job {
                         && batch.slowCodeHashes.contains(group.getDefinition().codeHash()))) {
             batch.results.add(new TaskResult.Deferred(taskIndex));
         } else {
+            int startTick = workspace.getWatchdog().getTickCount();
             try {
                 SlowCodeDetector detector = workspace.slowCodeDetector;
-                int startTick = workspace.getWatchdog().getTickCount();
                 detector.beginTask(group.getDefinition());
                 runTask(workspace, task, group);
                 if (detector.endTask(
@@ -171,6 +171,8 @@ final class BatchJob implements Job {
                 batch.results.add(createFailure(
                         taskIndex, failure, stack.isEmpty() ? group.formatEntryFrame(task.handler) : stack));
             }
+            task.sampledTimeMs = (int) TimeUnit.NANOSECONDS.toMillis(
+                    (workspace.getWatchdog().getTickCount() - startTick) * Watchdog.TICK_NS);
         }
     }
 

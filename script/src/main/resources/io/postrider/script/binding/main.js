@@ -36,6 +36,7 @@ const batch = {
   firstTaskIndex: 0,
   taskTicks: 0,
   endTick: 0,
+  reportedTick: 0,
   announcesTasks: false,
   recordsPosition: 0,
   /** The end of the results of the tasks before the current one. */
@@ -162,6 +163,15 @@ function findSlot(index) {
   return index >= 0 && index < slots.length ? slots[index] : null;
 }
 
+/** Attributes the ticks since the previous task to the current one. */
+function writeTicks() {
+  const tick = words[TICK_COUNT];
+  if (tick <= batch.reportedTick) return;
+  output.writeHeader(Item.TICKS, words[TASK_INDEX]);
+  output.writeVarInt(tick - batch.reportedTick);
+  batch.reportedTick = tick;
+}
+
 /** Runs the tasks from the current one, and returns the size of the results. */
 function runRemainingTasks() {
   const { view } = batch.input;
@@ -186,6 +196,7 @@ function runRemainingTasks() {
       }
       beginStep(RUNTIME);
     }
+    writeTicks();
     // A termination cannot separate these statements, because V8 checks for it only at calls and loops.
     batch.resultsEnd = output.position;
     words[TASK_INDEX] = taskIndex + 1;
@@ -218,6 +229,7 @@ export function runBatch(byteCount) {
   output.reset();
   batch.resultsEnd = 0;
   batch.endTick = words[TICK_COUNT] + BATCH_SLICE_COUNT * batch.taskTicks;
+  batch.reportedTick = words[TICK_COUNT];
   words[TASK_INDEX] = batch.firstTaskIndex;
   return runRemainingTasks();
 }
@@ -227,6 +239,7 @@ export function resumeBatch(item, message) {
   beginStep(RUNTIME);
   if (words[TASK_INDEX] < batch.taskCount) {
     abortTask(item, message, '');
+    writeTicks();
     batch.resultsEnd = output.position;
     words[TASK_INDEX]++;
   }

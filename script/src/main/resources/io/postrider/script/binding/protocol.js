@@ -23,6 +23,7 @@ export const Item = Object.freeze({
   PREEMPTED: 8,
   EVICTED: 9,
   FAILED: 10,
+  TICKS: 11,
 });
 
 export const BriefcaseForm = Object.freeze({ NONE: 0, WHOLE: 1, ALL_PAGES: 2, CHANGED_PAGES: 3 });

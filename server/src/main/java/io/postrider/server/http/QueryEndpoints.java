@@ -6,6 +6,7 @@ import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.value.JsonValues;
+import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ record QueryEndpoints(Gateway gateway) {
         String mailbox = gateway.getName(parameters, "mailbox");
         CompletableFuture<Optional<MailboxInfo>> info = getClient(parameters).describeMailbox(mailbox);
         return () -> info.join()
-                .map(Views::describeMailbox)
+                .map(found -> JsonValues.toJson(Trees.encodeTree(Views.describeMailbox(found))))
                 .orElseThrow(() -> new PostriderException(
                         ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox + "' does not exist"));
     }

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 /** Maps each method and path to its endpoint and to the token that it needs. */
 final class Routes {
     private static final int MAX_BULK_ITEMS = 10_000;
+    private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
     private final Map<String, Map<String, Route>> routesByPath = new HashMap<>();
     private final Authenticator authenticator;
@@ -79,10 +80,14 @@ final class Routes {
                 _ -> () -> new Reply(200, "text/plain; version=0.0.4; charset=utf-8", monitor.formatMetrics()));
         addRoute("GET", "/healthz", Access.PUBLIC, _ -> () -> createHealthReply(monitor.isServing()));
 
-        addResource("/", "index.html", "text/html");
-        addResource("/dashboard.js", "dashboard.js", "text/javascript");
-        addResource("/dashboard.css", "dashboard.css", "text/css");
-        addResource("/openapi.yaml", "openapi.yaml", "application/yaml");
+        addResource("/", "/web/index.html", "text/html");
+        for (String script : List.of("/dashboard.js", "/pages.js", "/charts.js", "/elements.js")) {
+            addResource(script, "/web" + script, "text/javascript");
+        }
+        addResource("/dashboard.css", "/web/dashboard.css", "text/css");
+        addResource("/uplot.js", UPLOT_DIRECTORY + "uPlot.esm.js", "text/javascript");
+        addResource("/uplot.css", UPLOT_DIRECTORY + "uPlot.min.css", "text/css");
+        addResource("/openapi.yaml", "/web/openapi.yaml", "application/yaml");
     }
 
     Invocation authorizeRequest(HttpRequest request) {
@@ -124,8 +129,8 @@ final class Routes {
         };
     }
 
-    private void addResource(String path, String name, String contentType) {
-        byte[] content = TextResources.readText("/web/" + name).getBytes(StandardCharsets.UTF_8);
+    private void addResource(String path, String resourcePath, String contentType) {
+        byte[] content = TextResources.readText(resourcePath).getBytes(StandardCharsets.UTF_8);
         Reply reply = new Reply(200, contentType + "; charset=utf-8", content);
         addRoute("GET", path, Access.PUBLIC, _ -> () -> reply);
     }

@@ -1,8 +1,10 @@
 package io.postrider.server.http;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.MachineStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.model.SiteTraffic;
@@ -13,17 +15,20 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes the cluster for the dashboard. All viewers of a node share one collection of reports. */
 final class StatusEndpoint {
     private static final int MAX_LIST_SIZE = 100;
-    private static final int HOTTEST_COUNT = 10;
 
     private final Gateway gateway;
     private @Nullable Overview cached;
     private long collectedAtNanos;
-    private Map<Integer, ShardReport> previousReports = Map.of();
+    private final StatusHistory history = new StatusHistory();
+
+    /** {@code ageMs} is the time since the collection. */
+    record AgedOverview(long ageMs, @JsonUnwrapped Overview overview) {}
 
     record Overview(
             boolean healthy,
@@ -35,7 +40,12 @@ final class StatusEndpoint {
             List<Site> sites,
             List<Hot> hottest,
             List<Move> moves,
-            List<ShardReport.Problem> problems) {}
+            List<ShardReport.Problem> problems,
+            long problemCount,
+            boolean partial,
+            List<MachineStatus> machines,
+            List<ShardReport.LaggingMailbox> lagging,
+            List<StatusHistory.Sample> history) {}
 
     record Site(String name, int nodeCount, int upNodeCount, long mailboxCount, double messagesPerSecond) {
         Site add(Site other) {
@@ -57,7 +67,7 @@ final class StatusEndpoint {
         this.gateway = gateway;
     }
 
-    synchronized Overview getOverview() {
+    synchronized AgedOverview getOverview() {
         // A collection contacts every node, so its interval grows with the cluster.
         if (cached == null
                 || TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - collectedAtNanos)
@@ -66,29 +76,51 @@ final class StatusEndpoint {
                                         * cached.sites().stream()
                                                 .mapToInt(Site::nodeCount)
                                                 .sum()) {
-            cached = createOverview(gateway.withOptions(CallOptions.DEFAULT.withTimeoutMs(15_000))
-                    .getStatus()
-                    .join());
+            // Nodes report at the start of a collection, which then may wait for one that is down.
+            long startNanos = System.nanoTime();
+            cached = createOverview(
+                    startNanos,
+                    gateway.withOptions(CallOptions.DEFAULT.withTimeoutMs(15_000))
+                            .getStatus()
+                            .join());
         }
-        return cached;
+        return new AgedOverview(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - collectedAtNanos), cached);
     }
 
-    private Overview createOverview(ClusterStatus status) {
-        List<ShardReport> reports = status.reports();
+    private Overview createOverview(long startNanos, ClusterStatus status) {
+        collectedAtNanos = System.nanoTime();
+        Map<Long, Double> ratesByNode = history.addStatus(status, System.currentTimeMillis(), startNanos);
         return new Overview(
                 status.isHealthy(),
                 status.reasons(),
-                reports.stream().mapToLong(ShardReport::backlogBytes).sum(),
-                reports.stream().mapToLong(ShardReport::suspendedGroupCount).sum(),
-                reports.stream().mapToLong(ShardReport::deadLetterCount).sum(),
-                reports.stream().mapToLong(ShardReport::moveCount).sum(),
-                summarizeSites(status),
-                describeHottest(reports),
+                status.sumReports(ShardReport::backlogBytes),
+                status.sumReports(ShardReport::suspendedGroupCount),
+                status.sumReports(ShardReport::deadLetterCount),
+                status.sumReports(ShardReport::moveCount),
+                summarizeSites(status, ratesByNode),
+                describeHottest(status),
                 describeMoves(status),
-                reports.stream()
-                        .flatMap(report -> report.problems().stream())
-                        .limit(MAX_LIST_SIZE)
-                        .toList());
+                listProblems(status),
+                status.sumReports(report -> report.problemCounts().stream()
+                        .mapToLong(Integer::longValue)
+                        .sum()),
+                status.isPartial(),
+                status.listMachines(),
+                status.listLagging(),
+                history.listSamples());
+    }
+
+    /** Lists rare kinds first, so that a frequent one does not hide them. */
+    private static List<ShardReport.Problem> listProblems(ClusterStatus status) {
+        return status.reports().stream()
+                .flatMap(report -> report.problems().stream())
+                .collect(Collectors.groupingBy(ShardReport.Problem::kind, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingInt(List::size))
+                .flatMap(List::stream)
+                .limit(MAX_LIST_SIZE)
+                .toList();
     }
 
     private static List<Move> describeMoves(ClusterStatus status) {
@@ -112,22 +144,7 @@ final class StatusEndpoint {
     }
 
     /** Rates are averages since the previous collection. */
-    private List<Site> summarizeSites(ClusterStatus status) {
-        long nowNanos = System.nanoTime();
-        Map<Long, Double> ratesByNode = new HashMap<>();
-        Map<Integer, ShardReport> reports = new HashMap<>();
-        for (ShardReport report : status.reports()) {
-            reports.put(report.shardId(), report);
-            ShardReport previous = previousReports.get(report.shardId());
-            if (previous != null && previous.leaderId() == report.leaderId()) {
-                long messageCount = Math.max(
-                        0,
-                        report.totals().acceptedMessages() - previous.totals().acceptedMessages());
-                ratesByNode.merge(report.leaderId(), messageCount * 1e9 / (nowNanos - collectedAtNanos), Double::sum);
-            }
-        }
-        previousReports = reports;
-        collectedAtNanos = nowNanos;
+    private static List<Site> summarizeSites(ClusterStatus status, Map<Long, Double> ratesByNode) {
         Map<String, Site> sites = new TreeMap<>();
         for (NodeStatus node : status.nodes()) {
             if (!node.state().equals("retired")) {
@@ -143,13 +160,9 @@ final class StatusEndpoint {
         return List.copyOf(sites.values());
     }
 
-    private List<Hot> describeHottest(List<ShardReport> reports) {
+    private List<Hot> describeHottest(ClusterStatus status) {
         ClusterClient client = gateway.withOptions(CallOptions.DEFAULT.withTimeoutMs(1000));
-        List<CompletableFuture<Hot>> descriptions = reports.stream()
-                .flatMap(report -> report.hottest().stream())
-                .sorted(Comparator.comparingDouble(ShardReport.HotMailbox::messagesPerSecond)
-                        .reversed())
-                .limit(HOTTEST_COUNT)
+        List<CompletableFuture<Hot>> descriptions = status.listHottest().stream()
                 .map(hot -> client.describeMailbox(hot.mailbox())
                         .thenApply(info -> info.orElseThrow().description())
                         .thenApply(mailbox -> new Hot(

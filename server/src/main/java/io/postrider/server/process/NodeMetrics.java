@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -93,6 +94,23 @@ final class NodeMetrics {
         addGauge("suspended_groups", "Suspended handler groups.", sumShards(ShardReport::suspendedGroupCount));
         addGauge("dead_letters", "Retained dead letters.", sumShards(ShardReport::deadLetterCount));
         addGauge("moves_in_progress", "Mailboxes that are leaving a shard.", sumShards(ShardReport::moveCount));
+        addGauge(
+                "oldest_unhandled_age_seconds",
+                "Age of the oldest event that a group has not handled, or 0 below a second.",
+                report.shards().stream()
+                                .flatMap(shard -> shard.lagging().stream())
+                                .mapToLong(ShardReport.LaggingMailbox::oldestUnhandledAgeMs)
+                                .max()
+                                .orElse(0)
+                        / 1e3);
+        addGauge(
+                "lagging_groups",
+                "Active groups that are over 10 s behind, or stuck.",
+                sumShards(shard -> shard.problemCounts().get(ShardReport.Problem.Kind.LAGGING_GROUP.ordinal()))
+                        + sumShards(
+                                shard -> shard.problemCounts().get(ShardReport.Problem.Kind.STUCK_HANDLER.ordinal())));
+        addShardCounter(
+                "handler_seconds", "Time in handlers, estimated from samples.", totals -> totals.handlerTimeMs() / 1e3);
         addShardCounter("accepted_messages", "Messages accepted.", ShardReport.Totals::acceptedMessages);
         addShardCounter("accepted_bytes", "Size of the messages accepted.", ShardReport.Totals::acceptedBytes);
         addShardCounter("handler_runs", "Handler runs.", ShardReport.Totals::handlerRuns);
@@ -160,10 +178,10 @@ final class NodeMetrics {
     }
 
     /** A sum over the led shards would fall when one changes its leader, which Prometheus would take for a reset. */
-    private void addShardCounter(String name, String help, ToLongFunction<ShardReport.Totals> value) {
+    private void addShardCounter(String name, String help, Function<ShardReport.Totals, Number> value) {
         Map<Labels, Number> values = new HashMap<>();
         for (ShardReport shard : report.shards()) {
-            values.put(Labels.of("shard", Integer.toString(shard.shardId())), value.applyAsLong(shard.totals()));
+            values.put(Labels.of("shard", Integer.toString(shard.shardId())), value.apply(shard.totals()));
         }
         addCounter(name, help, values);
     }

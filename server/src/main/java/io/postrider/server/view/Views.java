@@ -2,6 +2,7 @@ package io.postrider.server.view;
 
 import static io.postrider.server.view.Trees.createObject;
 
+import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.FailedEvent;
 import io.postrider.protocol.client.MailboxDeadLetter;
 import io.postrider.protocol.client.MailboxInfo;
@@ -10,6 +11,7 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.SuspendedGroup;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
@@ -55,7 +57,20 @@ public final class Views {
         Map<String, @Nullable Object> view = describeLocation(mailbox.name(), mailbox.node(), mailbox.location());
         view.put("backlog", mailbox.backlog());
         view.put("backlogBytes", mailbox.backlogBytes());
-        view.put("groups", mailbox.groups().stream().map(Views::describeGroup).toList());
+        view.put("oldestUnhandledAgeMs", mailbox.oldestUnhandledAgeMs());
+        view.put("lastMessageAtMs", mailbox.lastMessageAtMs() == 0 ? null : mailbox.lastMessageAtMs());
+        List<Map<String, @Nullable Object>> groups =
+                mailbox.groups().stream().map(Views::describeGroup).toList();
+        view.put("groups", groups);
+        MailboxDescription.Details details = mailbox.details();
+        if (details != null) {
+            view.put(
+                    "senders",
+                    details.senders().stream().map(Views::describeSender).toList());
+            for (int index = 0; index < groups.size(); index++) {
+                addGroupDetails(groups.get(index), details.groups().get(index));
+            }
+        }
         view.put(
                 "subscriptions",
                 mailbox.subscriptions().stream()
@@ -167,11 +182,40 @@ public final class Views {
         return createObject("node", node.getName(), "machine", node.machine(), "site", node.site());
     }
 
-    private static Object describeGroup(MailboxDescription.Group group) {
+    private static Object describeSender(MailboxDescription.Sender sender) {
+        return createObject(
+                "name",
+                sender.name(),
+                "site",
+                sender.site(),
+                "lastSequence",
+                sender.lastSequence(),
+                "recentMessageCount",
+                sender.recentMessageCount(),
+                "idleMinutes",
+                sender.idleMinutes());
+    }
+
+    private static void addGroupDetails(Map<String, @Nullable Object> view, MailboxDescription.GroupDetails details) {
+        byte[] params = details.params();
+        view.put("params", params == null ? null : new EncodedValue(Slice.of(params)));
+        view.put("timerCount", details.timerCount());
+        view.put(
+                "timers",
+                details.timers().stream()
+                        .map(timer -> createObject(
+                                "name", timer.name(), "dueInMs", timer.dueInMs(), "repeatMs", timer.repeatMs()))
+                        .toList());
+    }
+
+    private static Map<String, @Nullable Object> describeGroup(MailboxDescription.Group group) {
         return createObject(
                 "name", group.name(),
                 "state", group.state(),
                 "backlog", group.backlog(),
+                "oldestUnhandledAgeMs", group.oldestUnhandledAgeMs(),
+                "runCount", group.runCount(),
+                "handlerTimeMs", group.handlerTimeMs(),
                 "codeHash", group.codeHash(),
                 "pendingCodeHash", group.pendingCodeHash(),
                 "briefcaseBytes", group.briefcaseBytes(),
