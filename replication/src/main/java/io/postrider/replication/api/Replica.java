@@ -29,8 +29,8 @@ public interface Replica extends ReplicatedLog {
     /** Makes a follower check its leader now, and campaign if that does not respond within a few round trips. */
     void probeLeader();
 
-    /** Returns whether this replica leads, and has an unfinished proposal or read. */
-    boolean isWaitingForQuorum();
+    /** Returns for how long a response has been overdue from every other member, or 0 unless this replica leads. */
+long getIsolationMs();
 
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);

@@ -27,7 +27,7 @@ final class Proposer {
     private final EntryCompressor compressor;
     private final List<Runnable> deferredProposals = new ArrayList<>();
     private long deferredBytes;
-    private int openConfirmationCount;
+    
     private long appendedBytes;
     private @Nullable FollowerHealth transferTarget;
     private int transferTickCount;
@@ -73,16 +73,9 @@ final class Proposer {
 
     void confirmLeadership(Runnable callback) {
 
-        openConfirmationCount++;
-        consensus.confirmLeadership(() -> {
-            openConfirmationCount--;
-            applier.runWhenApplied(log.getCommitIndex(), callback);
-        });
-    }
+        consensus.confirmLeadership(() -> applier.runWhenApplied(log.getCommitIndex(), callback)); }
 
-    boolean isWaitingForQuorum() {
-        return openConfirmationCount > 0 || getPendingBytes() > 0;
-    }
+long getIsolationMs() { return consensus.listFollowers().stream().mapToLong(FollowerHealth::getOverdueMs).min().orElse(0); }
 
     long getPendingBytes() {
         return deferredBytes + applier.getProposedBytes();

@@ -94,9 +94,7 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public boolean isWaitingForQuorum() {
-        return testProposer(Proposer::isWaitingForQuorum);
-    }
+    public long getIsolationMs() { Proposer proposer = findProposer(); return proposer == null ? 0 : proposer.getIsolationMs(); }
 
     @Override
     public boolean isDiskFull() {

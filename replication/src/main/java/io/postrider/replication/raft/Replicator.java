@@ -158,8 +158,7 @@ final class Replicator {
         ShardLog log = context.log();
         long sequence = leader.allocateSequence();
         if (isDeferrable) {
-            lastDeferrableSequence = sequence;
-        }
+            lastDeferrableSequence = sequence; } else { health.onResponseRequested(); }
         Message append = new Message.Append(
                 log.getTerm(),
                 sequence,

@@ -27,7 +27,9 @@ final class HostedShard implements StateMachine {
     /** Beyond this, the oldest open request gets no {@code NotLeader}, and its caller finds the new leader by timeout. */
     private static final int MAX_TRACKED_REQUESTS = 65_536;
 
-    private final Replica replica;
+    private static final int MAX_ISOLATION_MS = 300;
+
+private final Replica replica;
     private final ShardService service;
     private final AddressBook addresses;
     private final Runnable leadershipListener;
@@ -47,7 +49,8 @@ final class HostedShard implements StateMachine {
     }
 
     void onRequest(Request request, Principal principal, Consumer<Response> responder) {
-        if (!isLeader) {
+        // The empty polls of an isolated leader would hide its successor from a caller with many subscriptions.
+if (!isLeader || (request instanceof DataRequest.Execute && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
             responder.accept(createRedirect());
             return;
         }

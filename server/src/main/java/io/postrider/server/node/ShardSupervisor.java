@@ -33,7 +33,7 @@ final class ShardSupervisor {
     private static final int MAX_SKIPPED_CHECK_COUNT = 10;
     private static final int MAX_POSTPONED_OFFER_COUNT = 50;
     private static final int PLAN_QUERY_INTERVAL_MS = 5000;
-    private static final int MIN_ISOLATION_MS = 80;
+    private static final int MIN_ISOLATION_MS = 50;
     private static final int PEER_TIMEOUT_MS = 2000;
     private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
 
@@ -191,9 +191,7 @@ final class ShardSupervisor {
     private void answerPing(Consumer<Response> responder) {
         Response response =
                 new Response.Leading(loop.getAgent().getConfig().cpuPercent().getAsInt());
-        if (replica.isWaitingForQuorum()
-                && replica.getStatus().followers().stream()
-                        .allMatch(follower -> follower.silenceMs() >= MIN_ISOLATION_MS)) {
+        if (replica.getIsolationMs() >= MIN_ISOLATION_MS) {
             replica.confirmLeadership(() -> responder.accept(response));
         } else {
             responder.accept(response);

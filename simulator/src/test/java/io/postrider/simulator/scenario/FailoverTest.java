@@ -1,5 +1,8 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Limits;
@@ -99,7 +102,18 @@ class FailoverTest {
     }
 
     @Test
-    void machineThatKeepsFailingDoesNotLeadAgain() {
+void isolatedLeaderRedirectsOperations() {
+delayNodeTraffic(5000, true);
+scenario.scheduler.runFor(500);
+CompletableFuture<Response> response = new CompletableFuture<>();
+
+scenario.cluster.addClient(Role.OPERATOR).router().callNode(machine.getNodes().getFirst().getInfo(), shardId, new DataRequest.Execute(List.of()), 100, response::complete);
+
+assertThat(scenario.cluster.await(response)).isInstanceOf(Response.NotLeader.class);
+}
+
+@Test
+void machineThatKeepsFailingDoesNotLeadAgain() {
         pauseRepeatedly(1000, 3000);
         scenario.scheduler.runFor(6000);
         long term = getTerm();
