@@ -30,7 +30,7 @@ public interface Replica extends ReplicatedLog {
     void probeLeader();
 
     /** Returns for how long a response has been overdue from every other member, or 0 unless this replica leads. */
-long getIsolationMs();
+    long getIsolationMs();
 
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);

@@ -27,7 +27,7 @@ final class Proposer {
     private final EntryCompressor compressor;
     private final List<Runnable> deferredProposals = new ArrayList<>();
     private long deferredBytes;
-    
+
     private long appendedBytes;
     private @Nullable FollowerHealth transferTarget;
     private int transferTickCount;
@@ -73,9 +73,15 @@ final class Proposer {
 
     void confirmLeadership(Runnable callback) {
 
-        consensus.confirmLeadership(() -> applier.runWhenApplied(log.getCommitIndex(), callback)); }
+        consensus.confirmLeadership(() -> applier.runWhenApplied(log.getCommitIndex(), callback));
+    }
 
-long getIsolationMs() { return consensus.listFollowers().stream().mapToLong(FollowerHealth::getOverdueMs).min().orElse(0); }
+    long getIsolationMs() {
+        return consensus.listFollowers().stream()
+                .mapToLong(FollowerHealth::getOverdueMs)
+                .min()
+                .orElse(0);
+    }
 
     long getPendingBytes() {
         return deferredBytes + applier.getProposedBytes();

@@ -94,7 +94,10 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public long getIsolationMs() { Proposer proposer = findProposer(); return proposer == null ? 0 : proposer.getIsolationMs(); }
+    public long getIsolationMs() {
+        Proposer proposer = findProposer();
+        return proposer == null ? 0 : proposer.getIsolationMs();
+    }
 
     @Override
     public boolean isDiskFull() {

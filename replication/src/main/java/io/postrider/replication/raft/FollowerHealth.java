@@ -22,8 +22,8 @@ public final class FollowerHealth {
 
     private Message.@Nullable Health reported;
     private long responseNanos;
-private long requestNanos;
-private boolean isResponseDue;
+    private long requestNanos;
+    private boolean isResponseDue;
     private int silentTickCount;
     private int roundTripMs;
     private long matchIndex;
@@ -87,12 +87,24 @@ private boolean isResponseDue;
         responseNanos = timeNanos;
     }
 
-    void onResponseRequested() { if (!isResponseDue) { isResponseDue = true; requestNanos = context.getLoop().getNanoTime(); } }
+    void onResponseRequested() {
+        if (!isResponseDue) {
+            isResponseDue = true;
+            requestNanos = context.getLoop().getNanoTime();
+        }
+    }
 
-public long getOverdueMs() { return isResponseDue ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - requestNanos) - getBaseRoundTripMs()) : 0; }
+    public long getOverdueMs() {
+        return isResponseDue
+                ? Math.max(
+                        0,
+                        TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - requestNanos)
+                                - getBaseRoundTripMs())
+                : 0;
+    }
 
-void onResponse() {
-isResponseDue = false;
+    void onResponse() {
+        isResponseDue = false;
         responseNanos = context.getLoop().getNanoTime();
         silentTickCount = 0;
     }

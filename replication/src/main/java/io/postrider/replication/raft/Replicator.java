@@ -158,7 +158,10 @@ final class Replicator {
         ShardLog log = context.log();
         long sequence = leader.allocateSequence();
         if (isDeferrable) {
-            lastDeferrableSequence = sequence; } else { health.onResponseRequested(); }
+            lastDeferrableSequence = sequence;
+        } else {
+            health.onResponseRequested();
+        }
         Message append = new Message.Append(
                 log.getTerm(),
                 sequence,

@@ -29,7 +29,7 @@ final class HostedShard implements StateMachine {
 
     private static final int MAX_ISOLATION_MS = 300;
 
-private final Replica replica;
+    private final Replica replica;
     private final ShardService service;
     private final AddressBook addresses;
     private final Runnable leadershipListener;
@@ -50,7 +50,7 @@ private final Replica replica;
 
     void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         // The empty polls of an isolated leader would hide its successor from a caller with many subscriptions.
-if (!isLeader || (request instanceof DataRequest.Execute && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
+        if (!isLeader || (request instanceof DataRequest.Execute && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
             responder.accept(createRedirect());
             return;
         }

@@ -36,6 +36,15 @@ final class RequestDispatcher implements Network.Receiver {
         }
     }
 
+    /** A record, because the shard recognizes retransmissions by their equal responders. */
+    private record CheckedResponder(RequestDispatcher dispatcher, Principal principal, Consumer<Response> responder)
+            implements Consumer<Response> {
+        @Override
+        public void accept(Response response) {
+            responder.accept(dispatcher.withholdMessages(response, principal));
+        }
+    }
+
     RequestDispatcher(NodeLoop loop, Network network) {
         this.loop = loop;
         agent = loop.getAgent();
@@ -126,9 +135,7 @@ final class RequestDispatcher implements Network.Receiver {
                 && loop.getRouter().getRelay().relayRequest(request, responder)) {
             return;
         }
-        supervisor
-                .getShard()
-                .onRequest(request, principal, response -> responder.accept(withholdMessages(response, principal)));
+        supervisor.getShard().onRequest(request, principal, new CheckedResponder(this, principal, responder));
     }
 
     /** Refuses a poll whose token was revoked while it waited. */

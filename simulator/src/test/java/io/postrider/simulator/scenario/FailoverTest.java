@@ -1,11 +1,11 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.server.node.NodeSettings;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -102,18 +102,26 @@ class FailoverTest {
     }
 
     @Test
-void isolatedLeaderRedirectsOperations() {
-delayNodeTraffic(5000, true);
-scenario.scheduler.runFor(500);
-CompletableFuture<Response> response = new CompletableFuture<>();
+    void isolatedLeaderRedirectsOperations() {
+        delayNodeTraffic(5000, true);
+        scenario.scheduler.runFor(500);
+        CompletableFuture<Response> response = new CompletableFuture<>();
 
-scenario.cluster.addClient(Role.OPERATOR).router().callNode(machine.getNodes().getFirst().getInfo(), shardId, new DataRequest.Execute(List.of()), 100, response::complete);
+        scenario.cluster
+                .addClient(Role.OPERATOR)
+                .router()
+                .callNode(
+                        machine.getNodes().getFirst().getInfo(),
+                        shardId,
+                        new DataRequest.Execute(List.of()),
+                        100,
+                        response::complete);
 
-assertThat(scenario.cluster.await(response)).isInstanceOf(Response.NotLeader.class);
-}
+        assertThat(scenario.cluster.await(response)).isInstanceOf(Response.NotLeader.class);
+    }
 
-@Test
-void machineThatKeepsFailingDoesNotLeadAgain() {
+    @Test
+    void machineThatKeepsFailingDoesNotLeadAgain() {
         pauseRepeatedly(1000, 3000);
         scenario.scheduler.runFor(6000);
         long term = getTerm();
