@@ -173,7 +173,8 @@ paths:
         "200":
           description: >-
             What describeMailbox returns to a script: name, node, machine, site, epoch, backlog, backlogBytes, groups,
-            subscriptions, outbox, deadLetterCount, channelCount, movePhase, deleting, replicas and traffic.
+            subscriptions, outbox, deadLetterCount, channelCount, movePhase, deleting, replicas, traffic, senders,
+            oldestUnhandledAgeMs and lastMessageAtMs.
         default: { $ref: "#/components/responses/Error" }
   /v1/mailboxes:
     get:
@@ -199,8 +200,9 @@ paths:
       responses:
         "200":
           description: >-
-            An object with healthy, reasons, backlogBytes, suspendedGroupCount, deadLetterCount, moveCount, sites,
-            hottest (10 at most), moves and problems (100 each at most).
+            An object with healthy, reasons, backlogBytes, suspendedGroupCount, deadLetterCount, moveCount, problemCount,
+            partial (whether those totals lack a shard), ageMs, machines, sites, history (300 samples at most), hottest
+            and lagging (10 each at most), and moves and problems (100 each at most).
         default: { $ref: "#/components/responses/Error" }
   /v1/monitor-token:
     get:

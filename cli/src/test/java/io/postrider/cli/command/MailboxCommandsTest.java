@@ -142,6 +142,15 @@ class MailboxCommandsTest {
     }
 
     @Test
+    void statusWaitReportsReadinessInItsExitCode() {
+        Commands.Result result = runCommand("status", "--wait", "--nodes=4", "--timeout=0", cluster.getOption());
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.err()).contains("3 of 4 expected nodes are up");
+        assertThat(runCommand("status", "--nodes=3", cluster.getOption()).exitCode())
+                .isEqualTo(2);
+    }
+
+    @Test
     void logsAndStatusShowHandlerTextWithoutControlCharacters() throws IOException {
         cluster.runScript("""
                 attachGroup('inbox', defineGroup('noisy', {
