@@ -63,6 +63,9 @@ final class DirectoryState {
     @Tag(5)
     record DeletedName(DirectoryRequest.Tombstone tombstone) implements Part {}
 
+@Tag(90)
+record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
+
     @Tag(60)
     record Code(GroupCode code) implements Part {}
 
@@ -219,7 +222,8 @@ final class DirectoryState {
         CodeMapper referencer = CodeMapper.createReferencer(_ -> false);
         unconfirmedByShard.forEach((dataShardId, queue) -> queue.forEach(
                 installation -> head.add(new Unconfirmed(dataShardId, referencer.mapInstallation(installation)))));
-        tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
+        tombstones.evicted.listEntries().forEach(summary -> head.add(new EvictedNames(summary)));
+tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
             @Override
@@ -250,7 +254,8 @@ final class DirectoryState {
                     counter = header.counter();
                     header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
                 }
-                case DeletedName name -> tombstones.addTombstone(name.tombstone());
+                case EvictedNames evicted -> tombstones.evicted.addTombstone(evicted.summary());
+case DeletedName name -> tombstones.addTombstone(name.tombstone());
                 case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
             }
         });

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** The tombstones of the mailboxes that were deleted last. */
+/** The tombstones of the mailboxes that were deleted last, and a summary of all earlier ones. */
 final class TombstoneTable {
     private static final int MAX_DESTINATION_COUNT = 8192;
 
-    private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
+    final TombstoneSummary evicted = new TombstoneSummary();
+
+private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
     private int destinationCount;
 
     /** Returns the tombstones, oldest first. */
@@ -26,12 +28,13 @@ final class TombstoneTable {
         Tombstone previous = tombstonesByName.remove(tombstone.name());
         if (previous != null) {
             destinationCount -= previous.destinations().size();
-            previous.destinations().stream().limit(MAX_DESTINATION_COUNT / 2).forEach(destinations::add);
+            if (previous.destinations().size() > MAX_DESTINATION_COUNT / 2) { evicted.addTombstone(previous); } else { destinations.addAll(previous.destinations()); }
         }
         destinationCount += destinations.size();
         while (destinationCount > MAX_DESTINATION_COUNT && !tombstonesByName.isEmpty()) {
-            destinationCount -=
-                    tombstonesByName.pollFirstEntry().getValue().destinations().size();
+            Tombstone oldest = tombstonesByName.pollFirstEntry().getValue();
+destinationCount -= oldest.destinations().size();
+evicted.addTombstone(oldest);
         }
         tombstonesByName.put(tombstone.name(), new Tombstone(tombstone.name(), List.copyOf(destinations)));
     }

@@ -159,18 +159,16 @@ final class OutboxDriver {
 
     /** Bypasses an idle route whose destination was deleted, instead of keeping it for {@code idleChannelMinutes}. */
     private void probeRoute(Mailbox mailbox, Route route) {
-        if (!route.entries.isEmpty()) {
+        if (!route.entries.isEmpty() || route.destination.contains("*")) {
             return;
         }
         long routeId = route.id;
         long destinationId = route.destinationId;
         long epoch = mailbox.epoch;
         Consumer<Response> onTombstones = response -> {
-            if (response instanceof DirectoryResponse.Tombstones(List<DirectoryRequest.Tombstone> tombstones)) {
-                List<String> successors = tombstones.stream()
-                        .filter(tombstone -> tombstone.name().equals(route.destination))
-                        .flatMap(tombstone -> tombstone.destinations().stream())
-                        .toList();
+            if (response instanceof DirectoryResponse.Tombstones page) {
+List<String> successors = new ArrayList<>(page.evictedDestinations());
+page.tombstones().forEach(tombstone -> successors.addAll(tombstone.destinations()));
                 leadership.proposeLazily(new Command.BypassRoute(
                         mailbox.id, epoch, route.destination, routeId, destinationId, successors));
             }

@@ -1,5 +1,6 @@
 package io.postrider.protocol.client;
 
+import java.util.HashSet;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.Limits;
@@ -38,7 +39,12 @@ final class HandledWaiter {
     private final Call<List<SuspendedGroup>> call;
     private final WaitOptions options;
     private final Map<String, OperationResult.Handled> lastResults = new LinkedHashMap<>();
-    private long lastDiscoveryAtNs;
+    
+/** The destinations from summaries of tombstones. They can form cycles that no message takes, so each is followed once, last. */
+private final Set<String> summaryPatterns = new HashSet<>();
+
+private final List<String> deferredPatterns = new ArrayList<>();
+private long lastDiscoveryAtNs;
     private int roundsSinceDiscovery;
 
     /** The deleted mailboxes through which the wait has reached a name, last first. It ends cycles among them. */
@@ -105,10 +111,15 @@ final class HandledWaiter {
     }
 
     private void listTombstones(Collection<String> patterns, Consumer<List<DirectoryRequest.Tombstone>> callback) {
-        new TombstoneLister(router, call, callback).listMatches(options.transitive() ? patterns : List.of());
+        new TombstoneLister(router, call, this::deferPattern, callback).listMatches(options.transitive() ? patterns : List.of());
     }
 
-    private void finishRound(
+    private void deferPattern(String pattern) {
+Limits limits = router.getTopology().getSnapshot().getLimits();
+if (Refusals.checkName("mailbox", pattern, limits) == null && summaryPatterns.add(pattern)) { deferredPatterns.add(pattern); }
+}
+
+private void finishRound(
             Map<String, OperationResult.Handled> results,
             List<DirectoryRequest.Tombstone> tombstones,
             Map<String, DeletedPath> paths) {
@@ -134,11 +145,16 @@ final class HandledWaiter {
                     .forEach(destination -> nextPaths.putIfAbsent(destination, path));
         }
         Set<String> destinations = nextPaths.keySet();
-        // The route of a failed send can have a name that no mailbox can have.
+        destinations.stream().filter(Selector::isGlob).forEach(this::deferPattern);
+// The route of a failed send can have a name that no mailbox can have.
         Limits limits = router.getTopology().getSnapshot().getLimits();
         destinations.removeIf(name -> Selector.isGlob(name) || Refusals.checkName("mailbox", name, limits) != null);
         long timeoutMs = call.getOptions().timeoutMs();
-        if (destinations.isEmpty()) {
+        if (destinations.isEmpty() && !deferredPatterns.isEmpty()) {
+Selector selector = Selector.of(deferredPatterns);
+deferredPatterns.clear();
+new NameLister(router).expandSelector(call, selector, true, mailboxes -> startWait(selector, mailboxes));
+} else if (destinations.isEmpty()) {
             call.complete(listIncompleteGroups());
         } else if (roundsSinceDiscovery++ > Math.min(lastResults.size(), MAX_CHAIN_LENGTH)
                 && TimeUnit.NANOSECONDS.toMillis(nowNs - lastDiscoveryAtNs) > timeoutMs) {

@@ -26,7 +26,10 @@ final class NameLister {
 
     /** Reports each selected mailbox once, or fails {@code call} with {@code NO_MATCH}. */
     void expandSelector(Call<?> call, Selector selector, Consumer<List<SelectedMailbox>> callback) {
-        boolean allowEmpty = call.getOptions().allowEmpty();
+        expandSelector(call, selector, call.getOptions().allowEmpty(), callback);
+}
+
+void expandSelector(Call<?> call, Selector selector, boolean allowEmpty, Consumer<List<SelectedMailbox>> callback) {
         if (selector.patterns().isEmpty() && !allowEmpty) {
             throw new PostriderException(ErrorCode.NO_MATCH, "selector is an empty list");
         }
@@ -39,7 +42,7 @@ final class NameLister {
                 selected.put(pattern, new SelectedMailbox(pattern, null, allowEmpty));
             }
         }
-        expandGlobs(call, globs.iterator(), selected, callback);
+        expandGlobs(call, globs.iterator(), allowEmpty, selected, callback);
     }
 
     /** Reports the first {@code limit} matches in name order. */
@@ -53,7 +56,7 @@ final class NameLister {
 
     private void expandGlobs(
             Call<?> call,
-            Iterator<String> globs,
+            Iterator<String> globs, boolean allowEmpty,
             Map<String, SelectedMailbox> selected,
             Consumer<List<SelectedMailbox>> callback) {
         if (!globs.hasNext()) {
@@ -62,13 +65,13 @@ final class NameLister {
         }
         String glob = globs.next();
         listMatches(call, glob, Integer.MAX_VALUE, matches -> {
-            if (matches.isEmpty() && !call.getOptions().allowEmpty()) {
+            if (matches.isEmpty() && !allowEmpty) {
                 call.finish(new Failure(ErrorCode.NO_MATCH, "selector '" + glob + "' matches no mailbox"));
             } else if (selected.isEmpty() && !globs.hasNext()) {
                 callback.accept(matches);
             } else {
                 matches.forEach(match -> selected.putIfAbsent(match.name(), match));
-                expandGlobs(call, globs, selected, callback);
+                expandGlobs(call, globs, allowEmpty, selected, callback);
             }
         });
     }

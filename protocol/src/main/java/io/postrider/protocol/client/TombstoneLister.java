@@ -21,10 +21,12 @@ final class TombstoneLister {
     private final Router router;
     private final Call<?> call;
     private final Consumer<List<Tombstone>> callback;
+private final Consumer<String> onEvictedDestination;
     private final Map<Integer, Cancellable> requests = new TreeMap<>();
     private final List<Tombstone> tombstones = new ArrayList<>();
 
-    TombstoneLister(Router router, Call<?> call, Consumer<List<Tombstone>> callback) {
+    TombstoneLister(Router router, Call<?> call, Consumer<String> onEvictedDestination, Consumer<List<Tombstone>> callback) {
+this.onEvictedDestination = onEvictedDestination;
         this.router = router;
         this.call = call;
         this.callback = callback;
@@ -56,6 +58,7 @@ final class TombstoneLister {
                         shardId, new DirectoryRequest.ListTombstones(patterns.subList(0, count)), response -> {
                             if (response instanceof DirectoryResponse.Tombstones page) {
                                 tombstones.addAll(page.tombstones());
+page.evictedDestinations().forEach(onEvictedDestination);
                                 requestPage(shardId, patterns.subList(count, patterns.size()));
                                 finishIfAnswered();
                             } else {

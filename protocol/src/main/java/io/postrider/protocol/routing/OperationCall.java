@@ -27,6 +27,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     /** Whether a transmission may have applied. A deleted mailbox can no longer tell. */
     private boolean mayHaveApplied;
 
+private boolean mayHaveAppliedToPredecessor;
+
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
 
@@ -98,7 +100,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 callback.onPending(advanced);
             }
 
-            default -> callback.onResult(getMailboxId(), result);
+            case Failure failure when mayHaveAppliedToPredecessor -> callback.onResult(getMailboxId(), new Failure(failure.code(), failure.message(), true));
+default -> callback.onResult(getMailboxId(), result);
         }
     }
 
@@ -112,7 +115,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     protected void onLost(Failure failure, @Nullable MailboxLocation replacement) {
         cancel();
         if (provisionalId && replacement != null) {
-            startAt(replacement);
+            mayHaveAppliedToPredecessor = mayHaveApplied && operation instanceof Operation.Deduplicated;
+startAt(replacement);
         } else if (operation instanceof Operation.Delete
                 && dispatched
                 && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
