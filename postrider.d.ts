@@ -51,9 +51,10 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
  * Attaches groups, which start after the last accepted message.
  * The first group of a mailbox also gets the retained messages. Attaching the same group again changes nothing;
  * different code or params under an attached name throw GROUP_CONFLICT.
+ * If retained messages were discarded after a subscriber acknowledged them, it returns their numbers by mailbox name.
  * @example attachGroup('rig/*', limits, { params: { maxCelsius: 85 } })
  */
-declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions): void;
+declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions): Record<string, number> | void;
 
 /**
  * Replaces a group's code without missing a message. The old code first handles its backlog, unless `immediate`.
@@ -118,8 +119,13 @@ declare function openSender(nameOrOptions?: string | SenderOptions | null, optio
 /**
  * Opens a durable cursor for reading a mailbox's messages.
  * A new subscription starts after the last accepted message; an existing one, after its last acknowledged offset.
+ * `reader` is the name of a device token that may also open and acknowledge it.
  */
-declare function openSubscription(mailbox: string, name: string, options?: CallOptions): Subscription;
+declare function openSubscription(
+  mailbox: string,
+  name: string,
+  options?: { reader?: string } & CallOptions,
+): Subscription;
 
 // #endregion
 // #region Device tokens
@@ -146,12 +152,9 @@ declare function listTokens(options?: CallOptions): TokenInfo[];
 
 /**
  * Revokes the tokens with these names or ids for good.
- * The token in device.json has the name 'device'. An unconfirmed node refuses the tokens once it reaches the catalog.
+ * The token in device.json has the name 'device'. It throws UNAVAILABLE if a node does not confirm the revocation.
  */
-declare function revokeTokens(
-  namesOrIds: string | string[],
-  options?: CallOptions,
-): { tokenCount: number; unconfirmedNodes: string[] };
+declare function revokeTokens(namesOrIds: string | string[], options?: CallOptions): { tokenCount: number };
 
 // #endregion
 // #region Results

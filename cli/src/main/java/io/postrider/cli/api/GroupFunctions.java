@@ -29,12 +29,7 @@ final class GroupFunctions {
             String name = call.getString(0, "name");
             return call.getBridge().createGroupValue(name, call.getBridge().defineGroup(name, call.getValue(1)));
         });
-        globals.defineProcedure(
-                "attachGroup",
-                call -> installGroups(
-                        call,
-                        call.getOptions(2, "params", "onError", "callTimeoutMs"),
-                        (client, groups) -> client.attachGroup(call.getSelector(), groups)));
+        globals.defineFunction("attachGroup", GroupFunctions::attachGroup);
         globals.defineProcedure("replaceGroup", call -> {
             Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "immediate");
             installGroups(call, options, (client, groups) -> {
@@ -66,15 +61,32 @@ final class GroupFunctions {
         RepairFunctions.defineFunctions(globals);
     }
 
-    private static void installGroups(
-            Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, Future<Void>> operation) {
+    private static Object attachGroup(Call call) {
+        Map<String, Long> missedCounts = installGroups(
+                call,
+                call.getOptions(2, "params", "onError", "callTimeoutMs"),
+                (client, groups) -> client.attachGroup(call.getSelector(), groups));
+        if (missedCounts.isEmpty()) {
+            return call.getRuntime().getValues().getUndefined();
+        }
+        String warning = "attachGroup: the first group missed "
+                + missedCounts.values().stream().mapToLong(Long::longValue).sum()
+                + " messages that subscribers had acknowledged in '"
+                + missedCounts.keySet().iterator().next() + "'"
+                + (missedCounts.size() > 1 ? " and " + (missedCounts.size() - 1) + " more mailboxes" : "");
+        call.getRuntime().getOutput().err().println(Output.escapeControlCharacters(warning));
+        return missedCounts;
+    }
+
+    private static <T> T installGroups(
+            Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, Future<T>> operation) {
         Value groupOptions = call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs");
         List<GroupSpec> groups = call.getBridge().readGroups(call.getValue(1), groupOptions);
         // Here timeoutMs limits handler runs, and the call may have to wait for one.
         CallOptions callOptions = options.getCallOptions();
         int defaultTimeoutMs = (int) Math.max(CallOptions.DEFAULT.timeoutMs(), callOptions.timeoutMs());
         int callTimeoutMs = options.getNonNegativeInt("callTimeoutMs", defaultTimeoutMs);
-        call.runOperation(callOptions.withTimeoutMs(callTimeoutMs), client -> operation.apply(client, groups));
+        return call.runOperation(callOptions.withTimeoutMs(callTimeoutMs), client -> operation.apply(client, groups));
     }
 
     private static Value detachGroup(Call call) {

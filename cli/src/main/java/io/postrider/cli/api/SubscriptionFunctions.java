@@ -3,6 +3,7 @@ package io.postrider.cli.api;
 import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
+import io.postrider.cli.runtime.Options;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.server.view.Views;
 import org.graalvm.polyglot.Value;
@@ -17,9 +18,11 @@ final class SubscriptionFunctions {
         globals.defineFunction("openSubscription", call -> {
             String mailbox = call.getName(0, "mailbox");
             String name = call.getString(1, "name");
+            Options options = call.getOptions(2, "reader");
             return createObject(
                     call.getRuntime(),
-                    call.runOperation(call.getOptions(2), client -> client.openSubscription(mailbox, name)));
+                    call.runOperation(
+                            options, client -> client.openSubscription(mailbox, name, options.findString("reader"))));
         });
     }
 

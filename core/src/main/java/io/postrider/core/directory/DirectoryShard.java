@@ -82,8 +82,9 @@ public final class DirectoryShard implements ShardService {
                 getLog().confirmLeadership(() ->
                         responder.accept(state.getNames().listNames(new Glob(list.glob()), list.afterName())));
             case DirectoryRequest.ListTombstones list ->
-                getLog().confirmLeadership(() -> responder.accept(
-                        new DirectoryResponse.Tombstones(state.getTombstones().listMatches(list.patterns()), state.getTombstones().evicted.listDestinations(list.patterns()))));
+                getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Tombstones(
+                        state.getTombstones().listMatches(list.patterns()),
+                        state.getTombstones().evicted.listDestinations(list.patterns()))));
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
             case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
             case DirectoryRequest.ReleaseLostName release -> {

@@ -63,8 +63,8 @@ final class DirectoryState {
     @Tag(5)
     record DeletedName(DirectoryRequest.Tombstone tombstone) implements Part {}
 
-@Tag(90)
-record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
+    @Tag(90)
+    record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
 
     @Tag(60)
     record Code(GroupCode code) implements Part {}
@@ -223,7 +223,7 @@ record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
         unconfirmedByShard.forEach((dataShardId, queue) -> queue.forEach(
                 installation -> head.add(new Unconfirmed(dataShardId, referencer.mapInstallation(installation)))));
         tombstones.evicted.listEntries().forEach(summary -> head.add(new EvictedNames(summary)));
-tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
+        tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
             @Override
@@ -255,7 +255,7 @@ tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
                     header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
                 }
                 case EvictedNames evicted -> tombstones.evicted.addTombstone(evicted.summary());
-case DeletedName name -> tombstones.addTombstone(name.tombstone());
+                case DeletedName name -> tombstones.addTombstone(name.tombstone());
                 case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
             }
         });

@@ -14,7 +14,7 @@ final class TombstoneTable {
 
     final TombstoneSummary evicted = new TombstoneSummary();
 
-private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
     private int destinationCount;
 
     /** Returns the tombstones, oldest first. */
@@ -28,13 +28,17 @@ private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHash
         Tombstone previous = tombstonesByName.remove(tombstone.name());
         if (previous != null) {
             destinationCount -= previous.destinations().size();
-            if (previous.destinations().size() > MAX_DESTINATION_COUNT / 2) { evicted.addTombstone(previous); } else { destinations.addAll(previous.destinations()); }
+            if (previous.destinations().size() > MAX_DESTINATION_COUNT / 2) {
+                evicted.addTombstone(previous);
+            } else {
+                destinations.addAll(previous.destinations());
+            }
         }
         destinationCount += destinations.size();
         while (destinationCount > MAX_DESTINATION_COUNT && !tombstonesByName.isEmpty()) {
             Tombstone oldest = tombstonesByName.pollFirstEntry().getValue();
-destinationCount -= oldest.destinations().size();
-evicted.addTombstone(oldest);
+            destinationCount -= oldest.destinations().size();
+            evicted.addTombstone(oldest);
         }
         tombstonesByName.put(tombstone.name(), new Tombstone(tombstone.name(), List.copyOf(destinations)));
     }

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.SenderIdentity;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ public final class Channel {
     public final Sender sender;
     /** A closed channel remains until its traffic has left the statistics, or for a named sender to keep its numbering. */
     public boolean closed;
+
+    /** The node that received the sender's last HTTP request, if any. */
+    public @Nullable NodeInfo gateway;
 
     /** Set when the channel is added. */
     @Nullable
@@ -24,6 +28,9 @@ public final class Channel {
     private long earlierSweptSequence;
     private int idleMinutes;
 
+    /** The low bits of the last sequence number at the arrival or restore. Not replicated. */
+    private int loadedSequence = -1;
+
     /** The stored form. */
     public record Image(
             int id,
@@ -32,7 +39,8 @@ public final class Channel {
             long sweptSequence,
             long earlierSweptSequence,
             int idleMinutes,
-            boolean closed) {}
+            boolean closed,
+            @Nullable NodeInfo gateway) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -45,8 +53,10 @@ public final class Channel {
         earlierSweptSequence = lastSequence;
     }
 
-    Channel(Image image, Sender sender) {
-        this(image.id(), sender, image.lastSequence());
+    Channel(Image image, Interner interner) {
+        this(image.id(), interner.internSender(image.sender()), image.lastSequence());
+        gateway = image.gateway() == null ? null : interner.internNode(image.gateway());
+        loadedSequence = (int) image.lastSequence();
         sweptSequence = image.sweptSequence();
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
@@ -64,7 +74,18 @@ public final class Channel {
 
     Image toImage() {
         return new Image(
-                id, sender.identity(), getLastSequence(), sweptSequence, earlierSweptSequence, idleMinutes, closed);
+                id,
+                sender.identity(),
+                getLastSequence(),
+                sweptSequence,
+                earlierSweptSequence,
+                idleMinutes,
+                closed,
+                gateway);
+    }
+
+    public boolean hasMessageSinceLoad() {
+        return (int) getLastSequence() != loadedSequence;
     }
 
     public int getIdleMinutes() {

@@ -170,6 +170,14 @@ public class Inbox {
         return count;
     }
 
+    long measureEvents(long fromOffset, long endOffset) {
+        long sum = 0;
+        for (long offset = fromOffset; offset < endOffset; offset++) {
+            sum += store.getLength(getReference(offset));
+        }
+        return sum;
+    }
+
     /** Copies the oldest messages until {@code maxBytes} or the end is reached. */
     Slice copyMessages(int maxBytes) {
         ByteWriter records = new ByteWriter();

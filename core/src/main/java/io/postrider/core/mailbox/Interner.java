@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
@@ -68,6 +69,10 @@ public final class Interner {
                         identity,
                         identity.name().getBytes(StandardCharsets.UTF_8),
                         identity.owner().intern()));
+    }
+
+    public NodeInfo internNode(NodeInfo node) {
+        return internValue(node, () -> node);
     }
 
     /** Drops the entries that were not used since the previous call. */

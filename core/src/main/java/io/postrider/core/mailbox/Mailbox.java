@@ -31,6 +31,8 @@ public final class Mailbox extends MailboxHotFields {
     /** While the mailbox has no group, it retains the events from this offset, which no reader has acknowledged. */
     public long retainedOffset;
 
+    public ReleasedMessages released = ReleasedMessages.NONE;
+
     public int lastChannelId;
     public int lastGroupId;
     public long lastTimerGeneration;
@@ -40,6 +42,8 @@ public final class Mailbox extends MailboxHotFields {
 
     /** Lets senders follow the last moves before timers expire. */
     public @Nullable TimerHold moveHold;
+
+    public List<PreviousShard> previousShards = List.of();
 
     /** Replaces {@link #moveHold} once the leader has refused messages. Not replicated. */
     public @Nullable TimerHold refusalHold;
@@ -136,19 +140,29 @@ public final class Mailbox extends MailboxHotFields {
         return null;
     }
 
-    /** Returns the offset at which a new group, or the first durable subscription, starts. */
+    /** Returns the offset at which the first durable subscription starts. */
     public long getStartOffset() {
+        return isRetaining() ? retainedOffset : inbox.getNextOffset();
+    }
+
+    /** Returns the offset at which a new group starts. */
+    public long getGroupStartOffset() {
+        return isRetaining() ? retainedOffset - released.keptEventCount() : inbox.getNextOffset();
+    }
+
+    /** Returns whether messages are retained for a first group. */
+    public boolean isRetaining() {
         for (Group group : groups) {
             if (!group.isDetaching()) {
-                return inbox.getNextOffset();
+                return false;
             }
         }
         for (Subscription subscription : subscriptions) {
             if (subscription.endsRetention()) {
-                return inbox.getNextOffset();
+                return false;
             }
         }
-        return retainedOffset;
+        return true;
     }
 
     /** Skips the offsets and channel ids that clients may hold from the entries that a forced recovery has lost. */
@@ -159,7 +173,7 @@ public final class Mailbox extends MailboxHotFields {
 
     /** Releases the events that every cursor has passed. */
     public void releaseConsumedEvents() {
-        long offset = getStartOffset();
+        long offset = getGroupStartOffset();
         for (Group group : groups) {
             offset = Math.min(offset, group.cursor);
         }

@@ -30,9 +30,7 @@ public final class MailboxAssembler {
             case MailboxPart.BriefcaseUpdate update ->
                 Objects.requireNonNull(mailbox.findGroup(update.groupId())).changeBriefcase(update.change());
             case MailboxPart.Channels channels ->
-                channels.channels()
-                        .forEach(
-                                image -> mailbox.putChannel(new Channel(image, interner.internSender(image.sender()))));
+                channels.channels().forEach(image -> mailbox.putChannel(new Channel(image, interner)));
             case MailboxPart.RemovedChannels removed -> removed.channelIds().forEach(mailbox::removeChannel);
             case MailboxPart.Events events -> {
                 if (events.firstOffset() > mailbox.inbox.getNextOffset()) {
@@ -61,6 +59,7 @@ public final class MailboxAssembler {
         mailbox.epoch = header.epoch();
         mailbox.inbox.releaseBefore(header.firstOffset());
         mailbox.retainedOffset = header.retainedOffset();
+        mailbox.released = Objects.requireNonNullElse(header.released(), ReleasedMessages.NONE);
         mailbox.readerOffsets = header.recoveryOffsets().isEmpty()
                 ? ReaderOffsets.IDENTITY
                 : new ReaderOffsets(header.recoveryOffsets());
@@ -70,6 +69,7 @@ public final class MailboxAssembler {
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
         mailbox.clockOffsetMs = header.clockOffsetMs();
         mailbox.moveHold = header.moveHold();
+        mailbox.previousShards = List.copyOf(header.previousShards());
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();

@@ -39,7 +39,9 @@ public sealed interface MailboxPart {
             boolean hasCheckedDeletion,
             long clockOffsetMs,
             @Nullable TimerHold moveHold,
-            List<Long> recoveryOffsets)
+            List<Long> recoveryOffsets,
+            List<PreviousShard> previousShards,
+            @Nullable ReleasedMessages released)
             implements MailboxPart {}
 
     @Tag(2)

@@ -123,7 +123,9 @@ public final class MailboxWriter {
                 mailbox.hasCheckedDeletion,
                 mailbox.clockOffsetMs,
                 mailbox.moveHold,
-                mailbox.readerOffsets.recoveryOffsets()));
+                mailbox.readerOffsets.recoveryOffsets(),
+                mailbox.previousShards,
+                mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

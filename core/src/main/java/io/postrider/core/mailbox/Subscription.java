@@ -5,7 +5,7 @@ package io.postrider.core.mailbox;
  *
  * @param owner the name of the principal that created it; empty from format 1 until it is opened again
  * @param openedAtOffset the end of the inbox at its creation
- * @param reader the name of the principal that read it first, or empty. An operator may create a subscription for a device.
+ * @param reader the name of the token that may open and acknowledge an operator's subscription, or empty
  */
 public record Subscription(
         String name,

@@ -28,8 +28,8 @@ public final class DeviceAccess {
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())));
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
-            case Operation.OpenSubscription(String name, boolean temporary, String owner) ->
-                new Operation.OpenSubscription(name, temporary, resolve.apply(owner));
+            case Operation.OpenSubscription(String name, boolean temporary, String owner, String reader) ->
+                new Operation.OpenSubscription(name, temporary, resolve.apply(owner), reader);
             case Operation.Acknowledge(String name, long offset, String owner) ->
                 new Operation.Acknowledge(name, offset, resolve.apply(owner));
             case Operation.DeleteSubscription(String name, String owner) ->

@@ -3,6 +3,7 @@ package io.postrider.core.shard;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
@@ -10,6 +11,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DataResponse.RunRefusal;
 import io.postrider.protocol.rpc.Failure;
@@ -67,8 +69,10 @@ final class AppendServer {
         admission = new DeferredTask(leadership, 1, this::admitBatches);
     }
 
-    void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+    void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
         Slice runs = append.runs();
+        Consumer<Response> responder = response -> sender.accept(
+                response instanceof DataResponse.Appended appended ? completeResponse(runs, appended) : response);
         Failure failure = validateRuns(runs);
         if (failure != null) {
             responder.accept(failure);
@@ -77,6 +81,17 @@ final class AppendServer {
         } else {
             enqueueBatch(runs, append, principal, responder);
         }
+    }
+
+    private Response completeResponse(Slice runs, DataResponse.Appended appended) {
+        long nowMs = leadership.clock.getNowMs();
+        if (!appended.refusals().isEmpty()) {
+            scheduler.timers.redirects.addRedirects(runs, appended.refusals(), nowMs);
+        }
+        return new DataResponse.Appended(
+                appended.refusals(),
+                appended.destinationShardIds(),
+                new DataResponse.LeaderTime(leadership.term, nowMs));
     }
 
     /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */
@@ -105,6 +120,13 @@ final class AppendServer {
 
     private void enqueueBatch(
             Slice runs, DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+        NodeInfo gateway = append.gateway();
+        DataResponse.LeaderTime sentAfter = append.sentAfter();
+        if (gateway != null && principal.role() != Role.DEVICE) {
+            scheduler.timers.senders.onGatewayBatch(gateway, runs);
+        } else if (sentAfter != null && sentAfter.term() == leadership.term && principal.role() != Role.NODE) {
+            scheduler.timers.expireTimersBefore(runs, principal, sentAfter.clockMs());
+        }
         Batch batch = new Batch(
                 runs,
                 principal,

@@ -49,7 +49,7 @@ final class Descriptions {
                 leadership.state.getLocation(mailbox),
                 leadership.context.node(),
                 backlog,
-                mailbox.inbox.getByteCount(),
+                mailbox.inbox.getByteCount() - mailbox.released.keptByteCount(),
                 groups,
                 subscriptions,
                 mailbox.outbox == null ? 0 : mailbox.outbox.getEntryCount(),

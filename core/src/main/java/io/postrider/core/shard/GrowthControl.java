@@ -3,6 +3,8 @@ package io.postrider.core.shard;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Failure;
@@ -24,6 +26,11 @@ final class GrowthControl {
 
     /** A move or snapshot encodes the timers of a mailbox in one step. */
     private static final int MAX_TIMER_COUNT = 1_000_000;
+
+    // Acknowledged messages are kept for a first group only while the mailbox and all inboxes of the shard are this
+    // small.
+    private static final long MAX_KEEPING_INBOX_BYTES = 1 << 20;
+    private static final long MAX_KEEPING_SHARD_BYTES = 8 << 20;
 
     private static final long MIN_OUTBOX_BYTES = 1024;
     private static final int PAUSE_CHECK_INTERVAL_MS = 1000;
@@ -114,6 +121,26 @@ final class GrowthControl {
 
     void onMailboxChanged(Mailbox mailbox) {
         chargeQuotas(mailbox, mailbox.getOutboxBytes(), mailbox.getDeadLetterBytes());
+        if (mailbox.released.keptEventCount() > 0 && !hasSpaceForKeptMessages(mailbox)) {
+            discardKeptMessages(mailbox);
+        }
+    }
+
+    /** Call it after a refusal too, because acknowledged messages must not keep a sender waiting. */
+    void discardKeptMessages(Mailbox mailbox) {
+        if (mailbox.released.keptEventCount() > 0) {
+            leadership.propose(new Command.DiscardKeptMessages(mailbox.id));
+        }
+    }
+
+    private boolean hasSpaceForKeptMessages(Mailbox mailbox) {
+        MessageStore store = leadership.state.store;
+        return mailbox.inbox.getByteCount()
+                        <= Math.min(
+                                MAX_KEEPING_INBOX_BYTES,
+                                leadership.context.getLimits().maxBacklogBytes() / 4)
+                && store.getLiveBytes() <= MAX_KEEPING_SHARD_BYTES
+                && store.getRecordCount() <= budget.getMaxBacklogCount(false) / 4;
     }
 
     void onMailboxRemoved(Mailbox mailbox) {

@@ -52,6 +52,10 @@ final class OperationEvaluator {
 
     /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
     void evaluate(Item item) {
+        if (item.operation instanceof Operation.ListRedirects) {
+            item.finish(scheduler.timers.listRedirects(item.request.mailboxId()));
+            return;
+        }
         Mailbox mailbox = state.findMailbox(item.request.mailboxId());
         OperationResult result = item.isResponseFull()
                 ? requestRetry(item, leadership.context.loop().getNanoTime())
@@ -116,9 +120,12 @@ final class OperationEvaluator {
             case Operation.GetChannel get -> readChannel(mailbox, get.sender());
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
-            case Operation.MeasureDelay _ ->
-                new OperationResult.Delay(
-                        scheduler.timers.measureDelayMs(mailbox), UpstreamWatermarks.listUpstreamMailboxes(mailbox));
+            case Operation.MeasureDelay query -> {
+                if (item.resumeToken == 0) {
+                    item.resumeToken = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+                }
+                yield scheduler.timers.measureDelay(mailbox, query, item.resumeToken);
+            }
             case Operation.Describe(boolean isDetailed) ->
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));

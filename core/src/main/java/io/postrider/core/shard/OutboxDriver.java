@@ -167,8 +167,8 @@ final class OutboxDriver {
         long epoch = mailbox.epoch;
         Consumer<Response> onTombstones = response -> {
             if (response instanceof DirectoryResponse.Tombstones page) {
-List<String> successors = new ArrayList<>(page.evictedDestinations());
-page.tombstones().forEach(tombstone -> successors.addAll(tombstone.destinations()));
+                List<String> successors = new ArrayList<>(page.evictedDestinations());
+                page.tombstones().forEach(tombstone -> successors.addAll(tombstone.destinations()));
                 leadership.proposeLazily(new Command.BypassRoute(
                         mailbox.id, epoch, route.destination, routeId, destinationId, successors));
             }

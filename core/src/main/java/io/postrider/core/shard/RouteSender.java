@@ -36,6 +36,12 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
     private @Nullable Cancellable opening;
     private long sentSequence;
     private long acknowledgedSequence;
+
+    // One unacknowledged entry is timed. The entries before it were queued at or after earlierQueuedMs.
+    private long sampledSequence;
+    private long sampledQueuedMs;
+    private long earlierQueuedMs;
+
     private boolean confirmationRequested;
     private boolean blocked;
     private long firstRefusalMs = NEVER;
@@ -56,6 +62,8 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         unsent = new ArrayDeque<>(route.entries);
         sentSequence = route.deliveredSequence;
         acknowledgedSequence = sentSequence;
+        sampledSequence = sentSequence + 1;
+        sampledQueuedMs = leadership.state.clockMs;
         if (earlyOpening != null) {
             // A failure from before the commit is no reason for a dead letter.
             awaitChannel(earlyOpening, _ -> openChannel());
@@ -64,7 +72,20 @@ final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
         inheritedSequence = inherited ? sentSequence : 0;
     }
 
+    /** Returns an upper bound for the age of the oldest unacknowledged entry. */
+    long measureDelayMs() {
+        return acknowledgedSequence >= route.deliveredSequence + route.entries.size()
+                ? 0
+                : leadership.clock.getNowMs()
+                        - (acknowledgedSequence + 1 >= sampledSequence ? sampledQueuedMs : earlierQueuedMs);
+    }
+
     void addEntry(OutboxEntry entry) {
+        if (acknowledgedSequence >= sampledSequence) {
+            sampledSequence = route.deliveredSequence + route.entries.size();
+            earlierQueuedMs = sampledQueuedMs;
+            sampledQueuedMs = leadership.state.clockMs;
+        }
         if (channel != null
                 && !stopped
                 && opening == null

@@ -47,7 +47,7 @@ final class ShardClock {
         offsetMs = nowMs - leadership.getMonotonicMs();
         // Only the wall clock spans a restart. An error in it merely changes the length of this hold.
         long outageMs = Math.max(idleMs, wallClockMs - state.timeMs);
-        long holdMs = state.getMailboxes().isEmpty() ? 0 : computeOutageHoldMs(outageMs);
+        long holdMs = state.hasHostedMailbox() ? computeOutageHoldMs(outageMs) : 0;
         hold = TimerHold.of(0, nowMs + holdMs);
         acceptedMessageCount = leadership.counters.acceptedMessages;
     }

@@ -224,6 +224,7 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMessagesRefused(Mailbox mailbox) {
         timers.onMessagesRefused(mailbox);
+        leadership.growth.discardKeptMessages(mailbox);
     }
 
     @Override

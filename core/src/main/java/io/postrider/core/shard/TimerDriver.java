@@ -1,13 +1,20 @@
 package io.postrider.core.shard;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,10 +34,16 @@ final class TimerDriver {
     /** The interval of ticks for a group that has yet to reach its last one. Each tick splits the tasks of all groups. */
     private static final int BACKLOG_TICK_INTERVAL_MS = 250;
 
-    private static final int MOVE_HOLD_MS = 1000;
+    /** A sender that needs longer is found by a {@link RedirectQuery}. */
+    private static final int MOVE_HOLD_MS = 250;
+
+    private static final int MAX_CHECKED_COUNT = 16;
 
     /** Exceeds the longest retry delay of a refused sender. */
     private static final long REFUSAL_HOLD_MS = 2 * Backoff.DEFAULT.maxDelayMs();
+
+    final RedirectTable redirects = new RedirectTable();
+    final SenderWatermarks senders;
 
     private final Leadership leadership;
     private final ShardClock clock;
@@ -48,6 +61,12 @@ final class TimerDriver {
         this.leadership = leadership;
         clock = leadership.clock;
         upstream = new UpstreamWatermarks(leadership, this::proposeTicks);
+        senders = new SenderWatermarks(leadership, mailbox -> {
+            proposeTicks(mailbox);
+            if (mailbox.watched) {
+                leadership.state.listener.onMailboxChanged(mailbox);
+            }
+        });
     }
 
     /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
@@ -115,10 +134,63 @@ final class TimerDriver {
         return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
     }
 
-    /** Returns how long the cluster may have delayed the messages that are on their way to the mailbox. */
-    long measureDelayMs(Mailbox mailbox) {
+    /** Returns null while the delays of the mailbox's devices up to {@code requestMs}, on the mailbox's clock, are unknown. */
+    OperationResult.@Nullable Delay measureDelay(Mailbox mailbox, Operation.MeasureDelay query, long requestMs) {
         long nowMs = clock.getNowMs();
-        return nowMs + mailbox.clockOffsetMs - limitWatermark(mailbox, clock.predictWatermarkMs(nowMs));
+        long dueMs = Math.min(nowMs, requestMs - mailbox.clockOffsetMs);
+        if (dueMs >= senders.requestWatermarkMs(mailbox, dueMs)) {
+            return null;
+        }
+        return new OperationResult.Delay(
+                nowMs
+                        + mailbox.clockOffsetMs
+                        - limitWatermark(mailbox, clock.predictWatermarkMs(nowMs))
+                        + UpstreamWatermarks.measureForwardingDelayMs(leadership, mailbox, query.destination()),
+                UpstreamWatermarks.listUpstreamMailboxes(mailbox, query.maxUpstreamCount()));
+    }
+
+    OperationResult.Redirects listRedirects(long mailboxId) {
+        long nowMs = clock.getNowMs();
+        return new OperationResult.Redirects(
+                nowMs - clock.predictWatermarkMs(nowMs), redirects.listRedirects(mailboxId, nowMs));
+    }
+
+    /** Keeps a hold from hiding a real silence: timers that were due before {@code runs} were sent expire ahead of them. */
+    void expireTimersBefore(Slice runs, Principal principal, long sentAfterMs) {
+        if (dueGroups.getFirstWakeMs() > sentAfterMs
+                || clock.getWatermarkMs() > sentAfterMs - ShardClock.TOLERATED_DELAY_MS) {
+            return;
+        }
+        long timeMs = Math.min(sentAfterMs, clock.getNowMs());
+        byte[] array = runs.array();
+        for (int position = runs.offset();
+                position < runs.offset() + runs.length();
+                position = MessageRun.findEnd(array, position)) {
+            Mailbox mailbox =
+                    leadership.state.findMailbox(LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID));
+            if (mailbox == null) {
+                continue;
+            }
+            for (Group group : mailbox.groups) {
+                if (group.timerWakeMs <= timeMs
+                        && findDueMs(group) < timeMs
+                        && isOnlyPendingRun(mailbox, principal, array, position)) {
+                    logTick(group, timeMs + mailbox.clockOffsetMs);
+                }
+            }
+        }
+    }
+
+    /** Returns false if an earlier message, another sender's, or the reply to a recent send may still be on its way. */
+    private static boolean isOnlyPendingRun(Mailbox mailbox, Principal principal, byte[] array, int position) {
+        List<Channel> channels = mailbox.channels.asList();
+        Channel channel = mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
+        return channel != null
+                && channel.sender.owner().equals(principal.getName())
+                && channel.getLastSequence() + 1 == LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)
+                && channels.size() + mailbox.getRoutes().size() <= MAX_CHECKED_COUNT
+                && channels.stream().allMatch(other -> other.closed || other.id == channel.id)
+                && mailbox.getRoutes().stream().allMatch(route -> route.idleMinutes > 1);
     }
 
     void onEntryApplied(long proposedMs) {
@@ -233,14 +305,18 @@ final class TimerDriver {
                 && tickMs < timers.proposedTickMs + BACKLOG_TICK_INTERVAL_MS) {
             scheduleGroup(group, nowMs);
         } else {
-            long upstreamMs = upstream.requestWatermarkMs(mailbox, dueMs);
+            long upstreamMs =
+                    Math.min(upstream.requestWatermarkMs(mailbox, dueMs), senders.requestWatermarkMs(mailbox, dueMs));
             if (dueMs >= upstreamMs) {
                 return;
             }
-            tickMs = Math.min(tickMs, Math.min(upstreamMs, nowMs) + mailbox.clockOffsetMs);
-            timers.proposedTickMs = tickMs;
-            scheduleGroup(group, findDueMs(group));
-            leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs));
+            logTick(group, Math.min(tickMs, Math.min(upstreamMs, nowMs) + mailbox.clockOffsetMs));
         }
+    }
+
+    private void logTick(Group group, long tickMs) {
+        group.getLiveTimers().proposedTickMs = tickMs;
+        scheduleGroup(group, findDueMs(group));
+        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs));
     }
 }

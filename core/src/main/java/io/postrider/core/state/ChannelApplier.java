@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;
@@ -31,6 +32,18 @@ final class ChannelApplier {
             mailbox.putChannel(channel);
         }
         return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
+    }
+
+    static void setGateway(ShardState state, Command.SetGateway command) {
+        NodeInfo gateway = state.interner.internNode(command.gateway());
+        for (Command.ChannelKey key : command.channels()) {
+            Mailbox mailbox = state.findForUpdate(key.mailboxId());
+            Channel channel = mailbox == null ? null : mailbox.channels.findById(key.channelId());
+            if (mailbox != null && channel != null) {
+                channel.gateway = gateway;
+                mailbox.recordChannelChange(channel.id);
+            }
+        }
     }
 
     private static @Nullable Failure checkReopening(Channel channel, SenderIdentity sender) {

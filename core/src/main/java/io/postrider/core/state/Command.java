@@ -218,4 +218,14 @@ public sealed interface Command {
             long sequence,
             @Nullable Failure failure,
             boolean addsRoute) implements OutboxCommand {}
+
+    /** Records the node through which the HTTP requests of {@code channels} now arrive. */
+    @Tag(91)
+    record SetGateway(NodeInfo gateway, List<ChannelKey> channels) implements Command {}
+
+    record ChannelKey(long mailboxId, int channelId) {}
+
+    /** Frees the acknowledged messages that a mailbox keeps for its first group. */
+    @Tag(90)
+    record DiscardKeptMessages(long mailboxId) implements Command {}
 }

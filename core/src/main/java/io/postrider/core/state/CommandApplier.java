@@ -75,6 +75,9 @@ public final class CommandApplier {
             case Command.ExpireTimer timer -> TimerApplier.expireFormat1Timer(state, timer);
             case Command.Tick tick -> TimerApplier.applyTick(state, tick);
             case Command.AdvanceClock _ -> {}
+            case Command.DiscardKeptMessages discard ->
+                SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
+            case Command.SetGateway gateway -> ChannelApplier.setGateway(state, gateway);
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);

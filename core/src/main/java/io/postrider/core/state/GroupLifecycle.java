@@ -4,6 +4,7 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.ReleasedMessages;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -50,13 +51,18 @@ final class GroupLifecycle {
                                 + "' with other code, params or options; use replaceGroup");
             }
         }
-        long startOffset = mailbox.getStartOffset();
+        if (additions.isEmpty()) {
+            return OperationResult.COMPLETED;
+        }
+        long startOffset = mailbox.getGroupStartOffset();
+        long missedCount = mailbox.released.discardedCount();
+        mailbox.released = ReleasedMessages.NONE;
         for (GroupDefinition definition : additions) {
             Group group = new Group(mailbox, ++mailbox.lastGroupId, definition, startOffset);
             mailbox.addGroup(group);
             state.listener.onGroupReset(group);
         }
-        return OperationResult.COMPLETED;
+        return missedCount == 0 ? OperationResult.COMPLETED : new OperationResult.Counted(missedCount);
     }
 
     OperationResult replace(Group group, GroupSpec spec, boolean immediate) {

@@ -13,6 +13,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -86,6 +87,11 @@ public final class ShardState {
                 ? source.outbox.findRoute(send.mailbox())
                 : null;
         return route == null ? null : findMailbox(route.destinationId);
+    }
+
+    /** Returns whether any sender can have learned of this shard. */
+    public boolean hasHostedMailbox() {
+        return lastReservationId > 0 || Arrays.stream(lastInstalledIds).anyMatch(id -> id > 0);
     }
 
     public @Nullable MailboxLocation findHint(long mailboxId) {

@@ -16,6 +16,11 @@ final class SubscriptionApplier {
     private SubscriptionApplier() {}
 
     static OperationResult openSubscription(Mailbox mailbox, Operation.OpenSubscription open) {
+        if (!open.reader().isEmpty() && !Ownership.isOperator(open.owner())) {
+            return new Failure(
+                    ErrorCode.UNAUTHORIZED,
+                    "only an operator may set the reader of subscription '" + open.name() + "'");
+        }
         Subscription subscription = mailbox.findSubscription(open.name());
         if (subscription == null) {
             long endOffset = mailbox.inbox.getNextOffset();
@@ -27,20 +32,23 @@ final class SubscriptionApplier {
                     0,
                     open.owner(),
                     open.owner().isEmpty() ? 0 : endOffset,
-                    open.temporary() ? open.owner() : "");
+                    "");
             mailbox.subscriptions = ImmutableLists.append(mailbox.subscriptions, subscription);
         } else if (subscription.owner().isEmpty() && !open.owner().isEmpty()) {
-            replaceSubscription(mailbox, subscription.withOwner(open.owner()));
-            releaseRetainedMessages(mailbox, subscription.withOwner(open.owner()));
-        } else if (subscription.owner().equals(Principal.OPERATOR_NAME)
-                && subscription.reader().isEmpty()
-                && !Ownership.isOperator(open.owner())) {
-            replaceSubscription(mailbox, subscription.withReader(open.owner()));
+            if (subscription.endsRetention()) {
+                mailbox.retainedOffset = Math.max(mailbox.retainedOffset, subscription.cursor());
+            }
+            subscription = subscription.withOwner(open.owner());
+            replaceSubscription(mailbox, subscription);
         } else {
             Failure refusal = checkReader(subscription, open.owner());
             if (refusal != null) {
                 return refusal;
             }
+        }
+        if (!open.reader().isEmpty()) {
+            replaceSubscription(
+                    mailbox, subscription.withOwner(Principal.OPERATOR_NAME).withReader(open.reader()));
         }
         return new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(subscription.cursor()), Slice.EMPTY);
     }
@@ -66,7 +74,8 @@ final class SubscriptionApplier {
             releaseRetainedMessages(mailbox, subscription.withCursor(cursor, 0));
         }
         Subscription advanced = subscription.withCursor(Math.max(cursor, subscription.cursor()), 0);
-        replaceSubscription(mailbox, advanced.reader().isEmpty() ? advanced.withReader(acknowledge.owner()) : advanced);
+        // The reader of a subscription of format 1 keeps its access when an operator becomes the owner.
+        replaceSubscription(mailbox, advanced.owner().isEmpty() ? advanced.withReader(acknowledge.owner()) : advanced);
         return OperationResult.COMPLETED;
     }
 
@@ -82,11 +91,20 @@ final class SubscriptionApplier {
         // Messages that were retained before the subscription existed are not its to discard.
         boolean hasOlderMessages = mailbox.inbox.findMessage(mailbox.getStartOffset()) < subscription.openedAtOffset();
         mailbox.subscriptions = ImmutableLists.remove(mailbox.subscriptions, subscription);
-        if (subscription.endsRetention()
-                || !(subscription.temporary() || hasOlderMessages || hasDurableSubscription(mailbox))) {
+        if (subscription.endsRetention()) {
             mailbox.retainedOffset = mailbox.inbox.getNextOffset();
+        } else if (!(hasOlderMessages || hasDurableSubscription(mailbox))) {
+            releaseRetainedMessages(mailbox, subscription.withCursor(mailbox.inbox.getNextOffset(), 0));
         }
         return OperationResult.COMPLETED;
+    }
+
+    static void discardKeptMessages(ShardState state, long mailboxId) {
+        Mailbox mailbox = state.findForUpdate(mailboxId);
+        if (mailbox != null) {
+            mailbox.released = mailbox.released.discardKeptEvents(mailbox);
+            state.finishUpdate(mailbox);
+        }
     }
 
     private static @Nullable Failure checkReader(Subscription subscription, String caller) {
@@ -106,9 +124,15 @@ final class SubscriptionApplier {
     }
 
     private static void releaseRetainedMessages(Mailbox mailbox, Subscription subscription) {
-        if (!subscription.temporary() && !subscription.endsRetention()) {
-            mailbox.retainedOffset = Math.max(mailbox.retainedOffset, subscription.cursor());
+        if (subscription.temporary()
+                || subscription.endsRetention()
+                || subscription.cursor() <= mailbox.retainedOffset) {
+            return;
         }
+        if (mailbox.isRetaining()) {
+            mailbox.released = mailbox.released.addEvents(mailbox, mailbox.retainedOffset, subscription.cursor());
+        }
+        mailbox.retainedOffset = subscription.cursor();
     }
 
     private static boolean hasDurableSubscription(Mailbox mailbox) {

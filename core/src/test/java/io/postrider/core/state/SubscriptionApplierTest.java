@@ -15,15 +15,35 @@ class SubscriptionApplierTest {
     private final Mailbox mailbox = shard.createMailbox(1);
 
     @Test
-    void firstGroupGetsTheRetainedMessagesThatNoReaderAcknowledged() {
+    void firstGroupAlsoGetsTheMessagesThatAReaderAcknowledged() {
         shard.append(1, 1, 3);
         openSubscription("device");
         shard.execute(1, new Operation.Acknowledge("reader", 0, "device"));
         for (int count = 0; count < 2; count++) {
-            shard.execute(1, new Operation.OpenSubscription("second", false, "device"));
+            shard.execute(1, new Operation.OpenSubscription("second", false, "device", ""));
         }
         shard.execute(1, new Operation.Acknowledge("second", -1, "device"));
-        assertThat(attachGroup()).isOne();
+        assertThat(attachGroup()).isZero();
+        assertThat(mailbox.inbox.getEventCount()).isEqualTo(3);
+    }
+
+    @Test
+    void onlyTheNamedDeviceReadsAnOperatorsSubscription() {
+        shard.append(1, 1, 3);
+        openSubscription("operator");
+        assertThat(List.of(
+                        openSubscription("display"),
+                        shard.execute(1, new Operation.Acknowledge("reader", 2, "display")),
+                        shard.execute(1, new Operation.OpenSubscription("reader", false, "display", "display"))))
+                .extracting("code")
+                .containsOnly(ErrorCode.UNAUTHORIZED);
+
+        shard.execute(1, new Operation.OpenSubscription("reader", false, "operator", "display"));
+        openSubscription("operator");
+        shard.execute(1, new Operation.Acknowledge("reader", 2, "other"));
+        shard.execute(1, new Operation.Acknowledge("reader", 0, "display"));
+
+        assertThat(openSubscription("display")).hasFieldOrPropertyWithValue("nextOffset", 1L);
     }
 
     @Test
@@ -40,6 +60,8 @@ class SubscriptionApplierTest {
         openSubscription("device");
         shard.append(1, 1, 3);
         shard.execute(1, new Operation.DeleteSubscription("reader", "operator"));
+        assertThat(mailbox.getStartOffset()).isEqualTo(3);
+        shard.apply(new Command.DiscardKeptMessages(1));
         assertThat(mailbox.inbox.getEventCount()).isZero();
     }
 
@@ -78,7 +100,7 @@ class SubscriptionApplierTest {
     }
 
     private OperationResult openSubscription(String owner) {
-        return shard.execute(1, new Operation.OpenSubscription("reader", false, owner));
+        return shard.execute(1, new Operation.OpenSubscription("reader", false, owner, ""));
     }
 
     /** Returns the offset at which the group starts. */

@@ -24,6 +24,7 @@ import io.postrider.protocol.rpc.Refusals;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -137,12 +138,25 @@ public class ClusterClient {
         });
     }
 
-    public final CompletableFuture<Void> attachGroup(Selector selector, GroupSpec group) {
+    public final CompletableFuture<Map<String, Long>> attachGroup(Selector selector, GroupSpec group) {
         return attachGroup(selector, List.of(group));
     }
 
-    public final CompletableFuture<Void> attachGroup(Selector selector, List<GroupSpec> groups) {
-        return applyOperation("attachGroup", selector, new Operation.AttachGroups(List.copyOf(groups)));
+    /** Returns the mailboxes whose first group missed messages that subscribers had acknowledged, with the number of those. */
+    public final CompletableFuture<Map<String, Long>> attachGroup(Selector selector, List<GroupSpec> groups) {
+        Operation operation = new Operation.AttachGroups(List.copyOf(groups));
+        return runner.runCall(
+                "attachGroup",
+                options,
+                call -> selections.executeOperation(
+                        call,
+                        selector,
+                        operation,
+                        result -> result instanceof OperationResult.Counted missed ? missed.count() : 0L,
+                        counts -> {
+                            counts.values().removeIf(count -> count == 0);
+                            call.complete(counts);
+                        }));
     }
 
     /** Replaces the code of an attached group, and keeps its briefcase, cursor and timers. */
@@ -319,9 +333,21 @@ public class ClusterClient {
 
     /** Opens the durable cursor {@code name}, which is created if it does not exist. */
     public final CompletableFuture<Subscription> openSubscription(String mailbox, String name) {
+        return openSubscription(mailbox, name, null);
+    }
+
+    /** Also lets the device tokens named {@code reader} open and acknowledge the subscription, which needs the operator role. */
+    public final CompletableFuture<Subscription> openSubscription(
+            String mailbox, String name, @Nullable String reader) {
         return runner.runCall("openSubscription", options, call -> {
             Arguments.checkName("subscription", name, getCachedLimits());
-            openCursor(call, mailbox, new Operation.OpenSubscription(name, false));
+            if (reader != null) {
+                Arguments.checkName("reader", reader, getCachedLimits());
+            }
+            openCursor(
+                    call,
+                    mailbox,
+                    new Operation.OpenSubscription(name, false, "", Objects.requireNonNullElse(reader, "")));
         });
     }
 

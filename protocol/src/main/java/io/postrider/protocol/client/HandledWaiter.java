@@ -1,6 +1,5 @@
 package io.postrider.protocol.client;
 
-import java.util.HashSet;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.Limits;
@@ -13,6 +12,7 @@ import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +39,12 @@ final class HandledWaiter {
     private final Call<List<SuspendedGroup>> call;
     private final WaitOptions options;
     private final Map<String, OperationResult.Handled> lastResults = new LinkedHashMap<>();
-    
-/** The destinations from summaries of tombstones. They can form cycles that no message takes, so each is followed once, last. */
-private final Set<String> summaryPatterns = new HashSet<>();
 
-private final List<String> deferredPatterns = new ArrayList<>();
-private long lastDiscoveryAtNs;
+    /** The destinations from summaries of tombstones. They can form cycles that no message takes, so each is followed once, last. */
+    private final Set<String> summaryPatterns = new HashSet<>();
+
+    private final List<String> deferredPatterns = new ArrayList<>();
+    private long lastDiscoveryAtNs;
     private int roundsSinceDiscovery;
 
     /** The deleted mailboxes through which the wait has reached a name, last first. It ends cycles among them. */
@@ -111,15 +111,18 @@ private long lastDiscoveryAtNs;
     }
 
     private void listTombstones(Collection<String> patterns, Consumer<List<DirectoryRequest.Tombstone>> callback) {
-        new TombstoneLister(router, call, this::deferPattern, callback).listMatches(options.transitive() ? patterns : List.of());
+        new TombstoneLister(router, call, this::deferPattern, callback)
+                .listMatches(options.transitive() ? patterns : List.of());
     }
 
     private void deferPattern(String pattern) {
-Limits limits = router.getTopology().getSnapshot().getLimits();
-if (Refusals.checkName("mailbox", pattern, limits) == null && summaryPatterns.add(pattern)) { deferredPatterns.add(pattern); }
-}
+        Limits limits = router.getTopology().getSnapshot().getLimits();
+        if (Refusals.checkName("mailbox", pattern, limits) == null && summaryPatterns.add(pattern)) {
+            deferredPatterns.add(pattern);
+        }
+    }
 
-private void finishRound(
+    private void finishRound(
             Map<String, OperationResult.Handled> results,
             List<DirectoryRequest.Tombstone> tombstones,
             Map<String, DeletedPath> paths) {
@@ -146,15 +149,15 @@ private void finishRound(
         }
         Set<String> destinations = nextPaths.keySet();
         destinations.stream().filter(Selector::isGlob).forEach(this::deferPattern);
-// The route of a failed send can have a name that no mailbox can have.
+        // The route of a failed send can have a name that no mailbox can have.
         Limits limits = router.getTopology().getSnapshot().getLimits();
         destinations.removeIf(name -> Selector.isGlob(name) || Refusals.checkName("mailbox", name, limits) != null);
         long timeoutMs = call.getOptions().timeoutMs();
         if (destinations.isEmpty() && !deferredPatterns.isEmpty()) {
-Selector selector = Selector.of(deferredPatterns);
-deferredPatterns.clear();
-new NameLister(router).expandSelector(call, selector, true, mailboxes -> startWait(selector, mailboxes));
-} else if (destinations.isEmpty()) {
+            Selector selector = Selector.of(deferredPatterns);
+            deferredPatterns.clear();
+            new NameLister(router).expandSelector(call, selector, true, mailboxes -> startWait(selector, mailboxes));
+        } else if (destinations.isEmpty()) {
             call.complete(listIncompleteGroups());
         } else if (roundsSinceDiscovery++ > Math.min(lastResults.size(), MAX_CHAIN_LENGTH)
                 && TimeUnit.NANOSECONDS.toMillis(nowNs - lastDiscoveryAtNs) > timeoutMs) {

@@ -27,9 +27,9 @@ final class NameLister {
     /** Reports each selected mailbox once, or fails {@code call} with {@code NO_MATCH}. */
     void expandSelector(Call<?> call, Selector selector, Consumer<List<SelectedMailbox>> callback) {
         expandSelector(call, selector, call.getOptions().allowEmpty(), callback);
-}
+    }
 
-void expandSelector(Call<?> call, Selector selector, boolean allowEmpty, Consumer<List<SelectedMailbox>> callback) {
+    void expandSelector(Call<?> call, Selector selector, boolean allowEmpty, Consumer<List<SelectedMailbox>> callback) {
         if (selector.patterns().isEmpty() && !allowEmpty) {
             throw new PostriderException(ErrorCode.NO_MATCH, "selector is an empty list");
         }
@@ -56,7 +56,8 @@ void expandSelector(Call<?> call, Selector selector, boolean allowEmpty, Consume
 
     private void expandGlobs(
             Call<?> call,
-            Iterator<String> globs, boolean allowEmpty,
+            Iterator<String> globs,
+            boolean allowEmpty,
             Map<String, SelectedMailbox> selected,
             Consumer<List<SelectedMailbox>> callback) {
         if (!globs.hasNext()) {

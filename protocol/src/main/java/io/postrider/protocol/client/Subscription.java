@@ -52,7 +52,6 @@ public final class Subscription {
     private long lastResponseAtNs;
     private int emptyResponseCount;
     private @Nullable OperationCall fetch;
-    private @Nullable OperationCall readerClaim;
     private @Nullable Cancellable tailTimer;
     private @Nullable Failure failure;
 
@@ -82,10 +81,6 @@ public final class Subscription {
         return runner.runCall("poll", options, call -> {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
-            if (readerClaim == null && failure == null && !temporary) {
-                // An acknowledgement of nothing makes the caller the subscription's reader, unless it has one.
-                readerClaim = executeOperation(new Operation.Acknowledge(name, -1), (_, _) -> {});
-            }
             polls.add(call);
             Cancellable timer = router.getLoop()
                     .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> expirePoll(call));
@@ -120,7 +115,6 @@ public final class Subscription {
         return runner.runCall("close", options, call -> {
             failure = new Failure(ErrorCode.CANCELLED, "subscription '" + name + "' is closed");
             messages.clear();
-            Objects.requireNonNullElse(readerClaim, Cancellable.NONE).cancel();
             Objects.requireNonNullElse(fetch, Cancellable.NONE).cancel();
             Objects.requireNonNullElse(tailTimer, Cancellable.NONE).cancel();
             deliverMessages();

@@ -21,12 +21,13 @@ final class TombstoneLister {
     private final Router router;
     private final Call<?> call;
     private final Consumer<List<Tombstone>> callback;
-private final Consumer<String> onEvictedDestination;
+    private final Consumer<String> onEvictedDestination;
     private final Map<Integer, Cancellable> requests = new TreeMap<>();
     private final List<Tombstone> tombstones = new ArrayList<>();
 
-    TombstoneLister(Router router, Call<?> call, Consumer<String> onEvictedDestination, Consumer<List<Tombstone>> callback) {
-this.onEvictedDestination = onEvictedDestination;
+    TombstoneLister(
+            Router router, Call<?> call, Consumer<String> onEvictedDestination, Consumer<List<Tombstone>> callback) {
+        this.onEvictedDestination = onEvictedDestination;
         this.router = router;
         this.call = call;
         this.callback = callback;
@@ -58,7 +59,7 @@ this.onEvictedDestination = onEvictedDestination;
                         shardId, new DirectoryRequest.ListTombstones(patterns.subList(0, count)), response -> {
                             if (response instanceof DirectoryResponse.Tombstones page) {
                                 tombstones.addAll(page.tombstones());
-page.evictedDestinations().forEach(onEvictedDestination);
+                                page.evictedDestinations().forEach(onEvictedDestination);
                                 requestPage(shardId, patterns.subList(count, patterns.size()));
                                 finishIfAnswered();
                             } else {

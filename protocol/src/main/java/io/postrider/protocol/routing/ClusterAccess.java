@@ -1,5 +1,7 @@
 package io.postrider.protocol.routing;
 
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterAccess {
     /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
     Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
+
+    /** Calls one node. The response is an {@code UNAVAILABLE} failure after a disconnect or {@code timeoutMs}. */
+    Cancellable callNode(NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback);
+
+    /** Like {@link #execute} without a request id, but tries the shard of {@code location} first. */
+    Cancellable executeAt(String mailbox, MailboxLocation location, Operation operation, OperationCallback callback);
 
     /** Returns whether the location of {@code mailbox} is cached and the leader there has responded recently. */
     boolean isConnectedTo(String mailbox);

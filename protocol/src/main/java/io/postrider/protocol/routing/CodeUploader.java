@@ -63,6 +63,7 @@ final class CodeUploader {
 
         private Cancellable step = Cancellable.NONE;
         private boolean includesCode;
+        private boolean hasUnansweredCopy;
 
         CodeCall(int shardId, Request request, Consumer<Response> callback) {
             this.shardId = shardId;
@@ -82,6 +83,7 @@ final class CodeUploader {
         }
 
         private void onResponse(Response response) {
+            hasUnansweredCopy |= !(step instanceof ShardCall call) || call.isRetransmitted();
             if (!(response instanceof Response.MissingCode(String key))) {
                 callback.accept(response);
                 return;
@@ -98,10 +100,9 @@ final class CodeUploader {
             }
         }
 
-        /** Conservative, because the copies of a request with code are not counted. */
         @Override
         public boolean isRetransmitted() {
-            return true;
+            return hasUnansweredCopy;
         }
 
         @Override

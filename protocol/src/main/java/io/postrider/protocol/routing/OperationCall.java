@@ -27,7 +27,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     /** Whether a transmission may have applied. A deleted mailbox can no longer tell. */
     private boolean mayHaveApplied;
 
-private boolean mayHaveAppliedToPredecessor;
+    private boolean mayHaveAppliedToPredecessor;
 
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
@@ -100,8 +100,10 @@ private boolean mayHaveAppliedToPredecessor;
                 callback.onPending(advanced);
             }
 
-            case Failure failure when mayHaveAppliedToPredecessor -> callback.onResult(getMailboxId(), new Failure(failure.code(), failure.message(), true));
-default -> callback.onResult(getMailboxId(), result);
+            case Failure failure
+            when mayHaveAppliedToPredecessor ->
+                callback.onResult(getMailboxId(), new Failure(failure.code(), failure.message(), true));
+            default -> callback.onResult(getMailboxId(), result);
         }
     }
 
@@ -116,7 +118,7 @@ default -> callback.onResult(getMailboxId(), result);
         cancel();
         if (provisionalId && replacement != null) {
             mayHaveAppliedToPredecessor = mayHaveApplied && operation instanceof Operation.Deduplicated;
-startAt(replacement);
+            startAt(replacement);
         } else if (operation instanceof Operation.Delete
                 && dispatched
                 && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {

@@ -103,6 +103,7 @@ public final class Router implements ClusterAccess {
      * Calls the loop of {@code node} that hosts {@code shardId}. The response may be {@code NotLeader}, and is an
      * {@code UNAVAILABLE} failure after a disconnect or {@code timeoutMs}.
      */
+    @Override
     public Cancellable callNode(
             NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
         return caller.callNode(node, shardId, request, timeoutMs, callback);
@@ -130,6 +131,12 @@ public final class Router implements ClusterAccess {
     public Cancellable execute(
             String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback) {
         return operations.executeByName(mailbox, mailboxId, requestId, operation, callback);
+    }
+
+    @Override
+    public Cancellable executeAt(
+            String mailbox, MailboxLocation location, Operation operation, OperationCallback callback) {
+        return operations.executeAt(mailbox, location, RequestId.NONE, operation, callback);
     }
 
     @Override

@@ -20,9 +20,17 @@ public sealed interface DataRequest extends Request {
      * @param waitMicros how long the sender has held the oldest of the messages
      * @param isUrgent whether the messages are repeated or flushed, and so must not wait for those of other senders
      * @param connectingShardIds the announced destinations of moves to which the sender has no connection yet
+     * @param gateway the node that has received the messages over HTTP, if any
+     * @param sentAfter a time on the leader's clock before which the application sent none of the messages, if that is known
      */
     @Tag(1)
-    record Append(Slice runs, long waitMicros, boolean isUrgent, List<Integer> connectingShardIds)
+    record Append(
+            Slice runs,
+            long waitMicros,
+            boolean isUrgent,
+            List<Integer> connectingShardIds,
+            @Nullable NodeInfo gateway,
+            DataResponse.@Nullable LeaderTime sentAfter)
             implements DataRequest {}
 
     /**

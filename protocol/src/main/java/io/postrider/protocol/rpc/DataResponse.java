@@ -15,7 +15,14 @@ public sealed interface DataResponse extends Response {
      * @param destinationShardIds where mailboxes of the batch are about to move, so that the sender can connect early
      */
     @Tag(11)
-    record Appended(List<RunRefusal> refusals, List<Integer> destinationShardIds) implements DataResponse {
+    record Appended(
+            List<RunRefusal> refusals,
+            List<Integer> destinationShardIds,
+            @Nullable LeaderTime time) implements DataResponse {
+        public Appended(List<RunRefusal> refusals, List<Integer> destinationShardIds) {
+            this(refusals, destinationShardIds, null);
+        }
+
         public Appended(List<RunRefusal> refusals) {
             this(refusals, List.of());
         }
@@ -82,4 +89,7 @@ public sealed interface DataResponse extends Response {
         /** The run is saved, but the mailbox ignored its messages up to {@code lastSequence}, which it had before. */
         REPEATED
     }
+
+    /** A reading of the shard's clock by the leader of {@code term}. */
+    record LeaderTime(long term, long clockMs) {}
 }

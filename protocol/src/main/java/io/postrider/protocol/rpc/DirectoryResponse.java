@@ -29,8 +29,9 @@ public sealed interface DirectoryResponse extends Response {
     record Generation(long generation) implements DirectoryResponse {}
 
     /** {@code evictedDestinations} are names and globs that cover the destinations of matches that are no longer retained. */
-@Tag(45)
-    record Tombstones(List<DirectoryRequest.Tombstone> tombstones, List<String> evictedDestinations) implements DirectoryResponse {}
+    @Tag(45)
+    record Tombstones(List<DirectoryRequest.Tombstone> tombstones, List<String> evictedDestinations)
+            implements DirectoryResponse {}
 
     /**
      * Usually one component is non-null. Both are if the name is reserved and its shard has not responded. Neither is if an

@@ -40,14 +40,19 @@ public sealed interface Operation {
     @Tag(4)
     record Locate() implements Read {}
 
-    /** Returns {@code Delay}. */
+    /** Returns the {@code Delay} of messages that pass through the mailbox to {@code destination}. */
     @Tag(40)
-    record MeasureDelay() implements Read {}
+    record MeasureDelay(String destination, int maxUpstreamCount) implements Read {}
+
+    /** Returns the {@code Redirects} of the addressed shard, whether or not it hosts the mailbox. */
+    @Tag(90)
+    record ListRedirects() implements Read {}
 
     /** Returns {@code Described}. */
     @Tag(5)
     record Describe(boolean isDetailed) implements Read {}
 
+    /** Returns {@code Counted} if the groups miss retained messages that subscribers have acknowledged. */
     @Tag(6)
     record AttachGroups(List<GroupSpec> groups) implements Deduplicated {}
 
@@ -95,11 +100,12 @@ public sealed interface Operation {
      * Returns {@code Messages} without records, whose {@code nextOffset} is the durable cursor.
      *
      * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes
+     * @param reader if not empty, the name of the device token that may use the subscription from now on
      */
     @Tag(15)
-    record OpenSubscription(String name, boolean temporary, String owner) implements Deduplicated {
+    record OpenSubscription(String name, boolean temporary, String owner, String reader) implements Deduplicated {
         public OpenSubscription(String name, boolean temporary) {
-            this(name, temporary, "");
+            this(name, temporary, "", "");
         }
     }
 

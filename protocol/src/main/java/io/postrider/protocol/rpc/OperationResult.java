@@ -28,6 +28,7 @@ public sealed interface OperationResult
                 OperationResult.DeadLetters,
                 OperationResult.Counted,
                 OperationResult.Delay,
+                OperationResult.Redirects,
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
 
@@ -103,4 +104,11 @@ public sealed interface OperationResult
 
     @Tag(13)
     record LogLines(List<LogLine> lines) implements OperationResult {}
+
+    /** How long a shard may have delayed all senders, and the channels of one mailbox that it has sent elsewhere. */
+    @Tag(90)
+    record Redirects(long delayMs, List<Redirect> redirects) implements OperationResult {}
+
+    /** The sender continues with {@code sequence}. */
+    record Redirect(int channelId, long sequence, long ageMs) {}
 }

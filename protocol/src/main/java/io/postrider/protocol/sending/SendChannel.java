@@ -113,7 +113,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         }
         buffer.addMessage(body, offset, length);
         if (queuedShardId == NOT_QUEUED) {
-            enqueueIfReady();
+            enqueueIfReady(false);
         } else {
             context.getShardSender(queuedShardId).addReadyBytes(MESSAGE_OVERHEAD_BYTES + length);
         }
@@ -198,7 +198,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;
         if (getReadyBytes() > 0) {
-            joinQueue();
+            joinQueue(true);
         }
         return messageCount;
     }
@@ -243,7 +243,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
         if (queuedShardId == NOT_QUEUED) {
-            enqueueIfReady();
+            enqueueIfReady(true);
         } else if (getReadyBytes() > previousReadyBytes) {
             context.getShardSender(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
         }
@@ -309,7 +309,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         endAttempt();
         paused = false;
         attemptStartSequence = acknowledgedSequence;
-        enqueueIfReady();
+        enqueueIfReady(true);
         if (retryCount == 0) {
             skipPacing();
         }
@@ -400,17 +400,17 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         return Math.min(buffer.getByteCount(), limitBytes) - buffer.getSentBytes();
     }
 
-    private void enqueueIfReady() {
+    private void enqueueIfReady(boolean hasWaited) {
         int readyBytes = getReadyBytes();
         if (queuedShardId == NOT_QUEUED && readyBytes > 0) {
-            joinQueue().addReadyBytes(MessageRun.HEADER_BYTES + readyBytes);
+            joinQueue(hasWaited).addReadyBytes(MessageRun.HEADER_BYTES + readyBytes);
         }
     }
 
-    private ShardSender joinQueue() {
+    private ShardSender joinQueue(boolean hasWaited) {
         queuedShardId = getShardId();
         ShardSender sender = context.getShardSender(queuedShardId);
-        sender.enqueueChannel(this);
+        sender.enqueueChannel(this, hasWaited);
         return sender;
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.protocol.sending;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What all senders and channels of one event loop share. */
 public final class SendContext {
@@ -27,6 +29,9 @@ public final class SendContext {
 
     /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
     long prefetchResult;
+
+    /** The node whose HTTP requests these channels pass on, if any. Owners check it before timers expire. */
+    public @Nullable NodeInfo gateway;
 
     public final BatchClock batchClock;
     final EventLoop loop;

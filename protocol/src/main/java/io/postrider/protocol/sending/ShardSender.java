@@ -49,6 +49,11 @@ final class ShardSender {
     /** When a batch last left no message behind. */
     private long lastCompleteBatchAtNs;
 
+    /** Whether a queued channel may have messages from before {@link #firstReadyAtNs}. */
+    private boolean hasEarlierMessages;
+
+    private DataResponse.@Nullable LeaderTime leaderTime;
+    private long leaderTimeReceivedAtNs;
     private long firstReadyAtNs;
     private long minRoundTripNs;
     private boolean urgent;
@@ -61,7 +66,8 @@ final class ShardSender {
         this.shardId = shardId;
     }
 
-    void enqueueChannel(SendChannel channel) {
+    void enqueueChannel(SendChannel channel, boolean hasWaited) {
+        hasEarlierMessages = hasWaited || (hasEarlierMessages && !readyChannels.isEmpty());
         readyChannels.add(channel);
         if (readyChannels.size() == 1) {
             firstReadyAtNs = context.loop.getNanoTime() - context.batchClock.handoffWaitNs;
@@ -151,7 +157,17 @@ final class ShardSender {
         });
     }
 
+    /** Extrapolates from the last response, which was sent before it was received. The result is thus never too late. */
+    private DataResponse.@Nullable LeaderTime findEarliestSendTime() {
+        return leaderTime == null || hasEarlierMessages
+                ? null
+                : new DataResponse.LeaderTime(
+                        leaderTime.term(),
+                        leaderTime.clockMs() + Math.floorDiv(firstReadyAtNs - leaderTimeReceivedAtNs, 1_000_000));
+    }
+
     private void sendBatch() {
+        DataResponse.LeaderTime sentAfter = findEarliestSendTime();
         long waitMicros = TimeUnit.NANOSECONDS.toMicros(context.loop.getNanoTime() - firstReadyAtNs);
         ByteWriter writer = context.resetBatchWriter();
         AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
@@ -197,10 +213,13 @@ final class ShardSender {
         }
         batch.setCall(context.shards.callShard(
                 shardId,
-                new DataRequest.Append(writer.toSlice(), waitMicros, isUrgent, connectingShardIds),
+                new DataRequest.Append(
+                        writer.toSlice(), waitMicros, isUrgent, connectingShardIds, context.gateway, sentAfter),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
+                        leaderTime = appended.time();
+                        leaderTimeReceivedAtNs = context.loop.getNanoTime();
                     }
                     minRoundTripNs =
                             BatchClock.updateRoundTripNs(minRoundTripNs, context.loop.getNanoTime() - sentAtNs);

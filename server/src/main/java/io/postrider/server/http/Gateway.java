@@ -5,6 +5,7 @@ import io.postrider.protocol.client.Arguments;
 import io.postrider.protocol.client.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
@@ -20,8 +21,9 @@ final class Gateway extends ClusterClient {
     private final RequestValidator validator;
     private final NodeSample nodes;
 
-    Gateway(Router router, Limits limits) {
+    Gateway(Router router, Limits limits, NodeInfo self) {
         super(router);
+        router.getSendContext().gateway = self;
         this.router = router;
         validator = new RequestValidator(limits, false);
         nodes = new NodeSample(router);

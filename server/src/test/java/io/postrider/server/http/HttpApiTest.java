@@ -99,10 +99,7 @@ class HttpApiTest {
         cluster.client.sendMessage("http/alerts", 1).join();
         Subscription pager =
                 cluster.client.openSubscription("http/alerts", "pager").join();
-        cluster.client.openSubscription("http/alerts", "display").join();
-        assertThat(pager.poll(60_000).join()).hasSize(1);
-        // This follows the first poll's claim in the log.
-        cluster.client.sendMessage("http/alerts", 2).join();
+        cluster.client.openSubscription("http/alerts", "display", "device").join();
         for (String requestLine : List.of(
                 "POST /v1/subscriptions", "POST /v1/subscriptions/acknowledgements", "DELETE /v1/subscriptions")) {
             String request = requestLine + "?mailbox=http/alerts&offset=0&name=";

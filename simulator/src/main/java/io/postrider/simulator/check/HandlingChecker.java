@@ -41,6 +41,12 @@ final class HandlingChecker extends Checker {
     /** For each mailbox without a group, the end of the messages that an earlier group was given or a reader has acknowledged. */
     private final Map<MailboxHistory, Long> retainedOffsets = new HashMap<>();
 
+    /** For each mailbox without a group, the messages that no group was given. */
+    private final Map<MailboxHistory, Long> ungroupedCounts = new HashMap<>();
+
+    /** Those of them that an attach would report as missed, before the current command. */
+    private final Map<MailboxHistory, Long> missedCounts = new HashMap<>();
+
     /** The mailboxes that had a group before the current operation. */
     private final Set<MailboxHistory> consumedMailboxes = new HashSet<>();
 
@@ -80,6 +86,7 @@ final class HandlingChecker extends Checker {
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
         if (!hasActiveGroup(acceptance.mailbox())) {
+            ungroupedCounts.merge(acceptance.mailbox(), 1L, Long::sum);
             retainedOffsets.putIfAbsent(
                     acceptance.mailbox(), acceptance.record().offset());
         }
@@ -97,6 +104,9 @@ final class HandlingChecker extends Checker {
     @Override
     public void onCommandCommitted(int shardId, long term, Command command) {
         retainedOffsets.keySet().removeIf(HandlingChecker::hasActiveGroup);
+        ungroupedCounts.keySet().removeIf(HandlingChecker::hasActiveGroup);
+        missedCounts.clear();
+        ungroupedCounts.keySet().forEach(mailbox -> missedCounts.put(mailbox, mailbox.state.released.discardedCount()));
         retainedOffsets.replaceAll((mailbox, offset) -> mailbox.state.subscriptions.stream()
                 .filter(subscription -> !subscription.temporary()
                         && subscription.cursor() > mailbox.subscriptionStarts.getOrDefault(subscription.name(), 0L))
@@ -166,12 +176,18 @@ final class HandlingChecker extends Checker {
         MailboxHistory mailbox = group.mailbox;
         long expectedOffset = retainedOffsets.getOrDefault(mailbox, (long) mailbox.events.size());
         require(
-                (consumedMailboxes.contains(mailbox)
-                                ? group.startOffset == expectedOffset
-                                : group.startOffset <= expectedOffset)
-                        && mailbox.events.subList((int) group.startOffset, (int) expectedOffset).stream()
-                                .allMatch(event -> event.message() == null),
+                consumedMailboxes.contains(mailbox)
+                        ? group.startOffset == expectedOffset
+                        : group.startOffset <= expectedOffset,
                 () -> group + " starts at offset " + group.startOffset + ", expected " + expectedOffset);
+        long expectedCount = ungroupedCounts.getOrDefault(mailbox, 0L) - missedCounts.getOrDefault(mailbox, 0L);
+        long retainedCount = mailbox.events.stream()
+                .skip(group.startOffset)
+                .filter(event -> event.message() != null)
+                .count();
+        require(
+                retainedCount == expectedCount,
+                () -> group + " gets " + retainedCount + " retained messages, expected " + expectedCount);
         nextOffsets.put(group, (int) group.startOffset);
     }
 

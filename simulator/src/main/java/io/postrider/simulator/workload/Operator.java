@@ -65,7 +65,7 @@ final class Operator {
                 ErrorCode.GROUP_CONFLICT);
     }
 
-    private CompletableFuture<Void> checkRefusals(CompletableFuture<Void> call, List<GroupSpec> specs) {
+    private <T> CompletableFuture<T> checkRefusals(CompletableFuture<T> call, List<GroupSpec> specs) {
         calls.runAfterCompletion(call, () -> {
             if (call.isCompletedExceptionally() && call.exceptionNow() instanceof BulkException exception) {
                 exception

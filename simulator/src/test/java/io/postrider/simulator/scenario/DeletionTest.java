@@ -95,23 +95,26 @@ class DeletionTest {
     }
 
     @Test
-void refusalByASuccessorDoesNotDenyAChangeOfTheDeletedMailbox() {
-MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
-SimulatedClient client = cluster.addClient(Role.OPERATOR);
-cluster.await(client.operations().describeMailbox("rig"));
-SimulatedNetwork.FrameFilter filter = (_, to, _, _, _) -> !to.equals(client.endpoint());
-cluster.getNetwork().addFilter(filter);
+    void refusalByASuccessorDoesNotDenyAChangeOfTheDeletedMailbox() {
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
+        SimulatedClient client = cluster.addClient(Role.OPERATOR);
+        cluster.await(client.operations().describeMailbox("rig"));
+        SimulatedNetwork.FrameFilter filter = (_, to, _, _, _) -> !to.equals(client.endpoint());
+        cluster.getNetwork().addFilter(filter);
 
-CompletableFuture<?> attachment = client.operations().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version 2"));
-cluster.waitUntil("the group is attached", () -> mailbox.state.hasGroups());
-cluster.await(operator.deleteMailbox(Selector.of("rig"), false));
-scenario.createMailbox("rig", scenario.getMachine(0), "check");
-cluster.getNetwork().removeFilter(filter);
+        CompletableFuture<?> attachment =
+                client.operations().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version 2"));
+        cluster.waitUntil("the group is attached", () -> mailbox.state.hasGroups());
+        cluster.await(operator.deleteMailbox(Selector.of("rig"), false));
+        scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        cluster.getNetwork().removeFilter(filter);
 
-assertThat(scenario.assertFailure(attachment, ErrorCode.GROUP_CONFLICT, "rig").getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
-}
+        assertThat(scenario.assertFailure(attachment, ErrorCode.GROUP_CONFLICT, "rig")
+                        .getOutcome())
+                .isEqualTo(PostriderException.Outcome.UNKNOWN);
+    }
 
-/** With 40 jobs, the dispatcher bypasses most of its routes before the wait. */
+    /** With 40 jobs, the dispatcher bypasses most of its routes before the wait. */
     @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void transitiveWaitPassesThroughDeletedMailboxes(int jobCount) {

@@ -1,0 +1,211 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R2 for delays on the way to a mailbox whose own shard has no fault, and for a silence that ends during a hold. */
+class WatchdogPathTest {
+    private static final int SEND_PERIOD_MS = 100;
+    private static final int TIMEOUT_MS = 500;
+
+    private final Scenario scenario = new Scenario(Long.getLong("watchdog.seed", 1), ClusterSpec.ofMachines(3));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final Scheduler scheduler = scenario.scheduler;
+    private SenderHistory device = scenario.openSender(null);
+    private final Map<String, Long> durationsMs = new HashMap<>();
+    private final List<SendStream> streams = new ArrayList<>();
+    private boolean isSending = true;
+    private int alarmCount;
+
+    WatchdogPathTest() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "watchdog");
+        cluster.getHandlers().setBehavior(this::runHandler);
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onLogLine(MailboxHistory mailbox, LogLine line) {
+                alarmCount++;
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "relay/rig"})
+    void frozenHttpNodeRaisesNoAlarm(String mailbox) {
+        SimulatedMachine gateway = useGateway();
+        startDevice(List.of(mailbox));
+
+        gateway.pause();
+        isSending = false;
+        scheduler.runFor(5000);
+        isSending = true;
+        gateway.resume();
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void silentDeviceRaisesAlarmAfterTheLossOfItsHttpNode() {
+        SimulatedMachine gateway = useGateway();
+        startDevice(List.of("rig"));
+
+        gateway.cutPower();
+        isSending = false;
+        scheduler.runFor(TIMEOUT_MS + 7500);
+
+        assertThat(alarmCount).isOne();
+    }
+
+    @Test
+    void backlogThatPassesThroughTwoRelaysRaisesNoAlarm() {
+        scenario.createMailbox("near/rig", scenario.getMachine(1), "relay");
+        startDevice(List.of("far/near/rig"));
+
+        durationsMs.putAll(Map.of("far/near/rig", 900L, "near/rig", 900L));
+        scheduler.runFor(1000);
+        durationsMs.remove("far/near/rig");
+        scheduler.runFor(5000);
+        durationsMs.clear();
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void faultAtTheOldestOfManyRelaysRaisesNoAlarm() {
+        startDevice(List.of("first/rig"));
+        scenario.moveMailbox("first/rig", scenario.getMachine(1));
+        startDevice(IntStream.range(0, 39).mapToObj(index -> index + "/rig").toList());
+
+        scenario.getMachine(1).pause();
+        scheduler.runFor(3000);
+        scenario.getMachine(1).resume();
+
+        assertAlarmsOnlyAfterSilence(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "relay/rig"})
+    void senderThatIsSlowToReachTheDestinationRaisesNoAlarm(String mailbox) {
+        startDevice(List.of(mailbox));
+
+        device.client.host().blockFramesTo(scenario.getMachine(1).getHost());
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.Relay);
+        cluster.getNetwork().addFilter(filter);
+        scenario.moveMailbox(mailbox, scenario.getMachine(1));
+        scheduler.runFor(3000);
+        cluster.getNetwork().healPartitions();
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void lossOfTheSourceAfterAMoveRaisesNoAlarm() {
+        startDevice(List.of("rig"));
+
+        scenario.moveMailbox("rig", scenario.getMachine(1));
+        scenario.getMachine(0).cutPower();
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shortSilenceRaisesAlarmDespiteAMoveOrPause(boolean isMoved) {
+        startDevice(List.of("rig"));
+
+        isSending = false;
+        scheduler.runFor(50);
+        if (isMoved) {
+            scheduler.runFor(300);
+            scenario.moveMailbox("rig", scenario.getMachine(1));
+        } else {
+            scenario.getMachine(0).pause();
+            scheduler.runFor(300);
+            scenario.getMachine(0).resume();
+        }
+        scheduler.runFor(TIMEOUT_MS);
+        isSending = true;
+        scheduler.runFor(5000);
+
+        assertThat(alarmCount).isOne();
+    }
+
+    /** The device's client acts as the HTTP endpoint of the returned machine. */
+    private SimulatedMachine useGateway() {
+        SimulatedMachine machine = scenario.getMachine(2);
+        device = scenario.history.openSender(cluster.addClient(Role.OPERATOR), null);
+        cluster.waitUntil("the sender is open", device::isOpen);
+        device.client.router().getSendContext().gateway =
+                machine.getNodes().getFirst().getInfo();
+        return machine;
+    }
+
+    private void startDevice(List<String> mailboxes) {
+        if (streams.isEmpty()) {
+            sendMessages();
+        }
+        for (String mailbox : mailboxes) {
+            if (mailbox.contains("/")) {
+                scenario.createMailbox(mailbox, scenario.getMachine(0), "relay");
+            }
+            streams.add(device.getStream(mailbox));
+        }
+        scheduler.runFor(scheduler.drawLogUniform(1000, 1200));
+    }
+
+    private void sendMessages() {
+        if (isSending) {
+            streams.forEach(stream -> stream.sendMessage(20));
+        }
+        scheduler.scheduleMs(SEND_PERIOD_MS, this::sendMessages);
+    }
+
+    private void assertAlarmsOnlyAfterSilence(int expectedCount) {
+        scheduler.runFor(10_000);
+        assertThat(alarmCount).isZero();
+        isSending = false;
+        scheduler.runFor(TIMEOUT_MS + 300);
+        assertThat(alarmCount).isEqualTo(expectedCount);
+        scenario.finishAndCheck();
+    }
+
+    /** A relay forwards to the rest of its name, and the watchdog has a timer for each sender. */
+    private void runHandler(Run run) {
+        ReceivedMessage message = run.getInvocation().message();
+        String mailbox = run.getInvocation().mailbox();
+        if (message != null && mailbox.contains("/")) {
+            run.setDurationMs(durationsMs.getOrDefault(mailbox, 0L));
+            scenario.history.emitMessage(run, mailbox.substring(mailbox.indexOf('/') + 1), 0);
+        } else if (message != null) {
+            run.emitEffect(new Effect.SetTimer("silence " + message.sender(), TIMEOUT_MS, false));
+        } else if (run.getInvocation().handler() == Handler.TIMER) {
+            run.emitEffect(new Effect.Log("silent"));
+        }
+    }
+}
