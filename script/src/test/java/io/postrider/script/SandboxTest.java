@@ -143,6 +143,7 @@ class SandboxTest {
             onMessage() { import('a'); }                       | line 2: 'import' is not available
             *onMessage() {}                                    | handler 'onMessage' is a generator
             onMesage() {}                                      | at onMesage (group 'check', line 2)
+            onMesage() {}                                      | unknown handler 'onMesage'
             createBriefCase() {}                               | unknown handler 'createBriefCase'
             onMessage: 5                                       | handler 'onMessage' is 5
             next: (() => { let n = 0; return () => n++; })()   | a member is a closure

@@ -28,7 +28,7 @@ class PythonClientTest {
     void packageTestsPass() throws Exception {
         createMailboxes("python/values", "python/reboot", "python/mixed");
         assertThat(Programs.runProgram(createRunner("test_values", "test_cluster.ClusterTest"), ""))
-                .containsPattern("\nOK.*\n$");
+                .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }
 
     @Test

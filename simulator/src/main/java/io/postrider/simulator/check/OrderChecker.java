@@ -61,10 +61,7 @@ final class OrderChecker extends Checker {
             require(
                     previous == null || previous == lastOfName,
                     () -> message + " follows " + lastOfName + " and not " + lastOfStream);
-            boolean hasExpired = previous == null
-                    && acceptance.record().sequence() == 1
-                    && cluster.getSpec().canExpireChannelWithin(history.getNowMs());
-            previous = hasExpired ? null : lastOfName;
+            previous = lastOfName;
             require(
                     previous == null || !stream.sender.precedesSender(Objects.requireNonNull(previous.stream).sender),
                     () -> message + " was accepted after its sender was fenced by " + lastOfName);
@@ -76,6 +73,15 @@ final class OrderChecker extends Checker {
                 acceptance.record().sequence() == expectedSequence,
                 () -> message + " has the sequence " + acceptance.record().sequence() + ", expected "
                         + expectedSequence);
+    }
+
+    @Override
+    void onRunExecuted(Run run) {
+        ReceivedMessage seen = run.getInvocation().message();
+        if (seen != null) {
+            SentMessage message = history.identifyMessage(seen.body());
+            require(message.mailbox.equals(run.getInvocation().mailbox()), () -> run + " saw " + message);
+        }
     }
 
     /** A run on a predicted message precedes the acceptance, and must not commit unless that matches. */

@@ -114,13 +114,14 @@ class DiskFaultsTest {
         assertThat(stream.getFailure()).isNull();
     }
 
-    @Test
-    void senderLearnsOfAFullDiskThatHoldsUpItsBatches() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void senderLearnsOfAFullDiskThatHoldsUpItsBatches(boolean allowsOverwrites) {
         List<SimulatedDisk> disks = cluster.getMachines().stream()
                 .flatMap(machine -> machine.getDisks().stream())
                 .toList();
         scenario.startTraffic(stream, 5000);
-        disks.forEach(SimulatedDisk::refuseAllWrites);
+        disks.forEach(allowsOverwrites ? disk -> disk.limitFreeBytes(0) : SimulatedDisk::refuseAllWrites);
         scenario.scheduler.runFor(5000);
         assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
         assertThat(scenario.countRefusals(DataResponse.Reason.DISK_FULL)).isPositive();

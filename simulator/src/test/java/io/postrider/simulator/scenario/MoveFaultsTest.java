@@ -259,7 +259,9 @@ class MoveFaultsTest {
                         .description()
                         .movePhase())
                 .isNotNull();
-        scenario.scheduler.runFor(5000);
+        scenario.scheduler.runFor(4000);
+        assertThat(move).isNotDone();
+        scenario.scheduler.runFor(1000);
         assertThat(move).isCompleted();
     }
 
