@@ -12,10 +12,11 @@ from pathlib import Path
 import cluster_checks
 import load_checks
 import probe_checks
+import rule_checks
 from history import History, compute_overlap_ms, group_by, read_history
 from load_checks import list_expected_instances
 
-CHECKS = load_checks.CHECKS + probe_checks.CHECKS + cluster_checks.CHECKS
+CHECKS = load_checks.CHECKS + probe_checks.CHECKS + rule_checks.CHECKS + cluster_checks.CHECKS
 CONDITIONS = [
     *(f"{scope} vetoes" for scope in ("mailbox", "site", "cluster")),
     *map(" ".join, product(("create", "send", "move", "attach", "delete"), ("notApplied", "unknown"))),
@@ -30,7 +31,7 @@ CONDITIONS = [
 
 
 def summarize_history(history):
-    timed_calls = {name: calls for name, calls in history.calls.items() if calls and name not in ("send", "oldBuild")}
+    timed_calls = {name: calls for name, calls in history.calls.items() if calls and name != "send"}
     return {
         "savedMessages": sum(map(len, list_expected_instances(history).values())),
         "outageMs": sum(outage["endMs"] - outage["startMs"] for outage in history.calls["outage"]),

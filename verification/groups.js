@@ -58,6 +58,23 @@ export const relay = defineGroup('relay', {
   },
 });
 
+/** Records each silence of 1 s, with the device's times of the heartbeats around it. Moves among `params.sites`. */
+export const watchdog = defineGroup('watchdog', {
+  createBriefcase: () => ({ count: 0, alarms: [] }),
+  onMessage({ body }, ctx) {
+    const { briefcase, params } = ctx;
+    if (briefcase.alarms.length > 0) briefcase.alarms.at(-1).nextSentAtMs ??= body.sentAtMs;
+    briefcase.lastSentAtMs = body.sentAtMs;
+    briefcase.count++;
+    ctx.setTimer('silence', 1000);
+    const isMoving = params.sites && Math.random() < 0.02;
+    if (isMoving) ctx.moveMailbox({ site: params.sites[briefcase.count % params.sites.length] });
+  },
+  onTimer(timer, { briefcase, nowMs }) {
+    briefcase.alarms.push({ lastSentAtMs: briefcase.lastSentAtMs, alarmAtMs: nowMs, nextSentAtMs: null });
+  },
+});
+
 /** Has no effects, so its commits are deferred. With `params.bucketCount`, its briefcase is large. */
 export const tally = defineGroup('tally', {
   createBriefcase({ bucketCount }) {

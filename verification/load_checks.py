@@ -12,7 +12,8 @@ TIMER_PERIOD_MS = 400
 EXPECTED_PERMANENT_ERRORS = {("open", "SENDER_FENCED"), ("flush", "SENDER_FENCED")}
 REQUIRED_OPERATIONS = """flush move read replace delete acknowledge listDeadLetters logs status readIdle readHttp
     probeControllers probeLimits probeEffects probeSuspension probePlans probeOutcomes probeHttp probeLatePlans
-    rereadOutcomes attach detach create exists describe sendMessage repeatIdleRequest""".split()
+    rereadOutcomes attach detach create exists describe sendMessage repeatIdleRequest probeCommitTiming probeCleanup
+    probeFaultyHandlers heartbeats readWatchdogs""".split()
 
 
 def identify_message(message):

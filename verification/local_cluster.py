@@ -4,8 +4,9 @@ import glob
 import os
 import shutil
 import signal
+import socket
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from commands import POSTRIDER, get_status, wait_until
@@ -34,8 +35,31 @@ class LocalCluster:
         for disk in self.disks:
             subprocess.run(["umount", "--lazy", disk], check=True)
 
-    def start_nodes(self, executable=POSTRIDER):
-        return subprocess.Popen([executable, "cluster", "start", *self.arguments], stdout=subprocess.DEVNULL)
+    def start_nodes(self):
+        return subprocess.Popen([POSTRIDER, "cluster", "start", *self.arguments], stdout=subprocess.DEVNULL)
+
+    @contextmanager
+    def run_copy(self, machine, site, data_directory):
+        """Runs `postrider node` on a copy of the machine's directory, at another port."""
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        command = [POSTRIDER, "node", f"--cluster={self.directory}/node.json", f"--data-dir={data_directory}"]
+        command += [f"--bind={address}", f"--machine={machine}", f"--site={site}"]
+        with (self.directory / "logs/copies.log").open("a") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+        try:
+            yield
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+
+    def kill_workers(self, machines):
+        for pid in self.list_pids(machines):
+            children = subprocess.run(["ps", "-o", "pid=", "--ppid", str(pid)], capture_output=True).stdout
+            for worker_pid in children.split():
+                with suppress(ProcessLookupError):
+                    os.kill(int(worker_pid), signal.SIGKILL)
 
     def list_pids(self, machines):
         """Omits a process that has ended, even if another process has its id now."""

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from check import check_directory
-from commands import POSTRIDER, get_time_ms, record_command, save_record, wait_until
+from commands import get_time_ms, record_command, save_record
 from history import group_by
 from local_cluster import LocalCluster
 from workload import Workload, add_load_arguments
@@ -22,7 +22,8 @@ LIMITS = {
     "maxBriefcaseBytes": 24 << 20,
     "idleChannelMinutes": 3,
 }
-DEFAULT_FAULTS = "kill terminate pause reboot reboot_all restore_disk erase_disk recover drain drain_node".split()
+DEFAULT_FAULTS = """kill kill_workers terminate pause slow reboot reboot_all restore_disk erase_disk clone replace
+    recover drain drain_node""".split()
 
 
 class FaultInjector:
@@ -45,6 +46,11 @@ class FaultInjector:
         self.cluster.stop_machines(machines)
         time.sleep(random.choice([0, 5, 40]))
 
+    def inject_kill_workers(self, machines):
+        for _ in range(3):
+            self.cluster.kill_workers(machines)
+            time.sleep(2)
+
     def inject_terminate(self, machines):
         self.cluster.stop_machines(machines, signal.SIGTERM)
 
@@ -52,6 +58,33 @@ class FaultInjector:
         self.cluster.signal_machines(machines, signal.SIGSTOP)
         time.sleep(random.choice([1, 3, 20]))
         self.cluster.signal_machines(machines, signal.SIGCONT)
+
+    def inject_slow(self, machines):
+        """Lets the nodes run for a quarter of each period, for 15 s."""
+        period_seconds = random.choice([0.1, 0.2, 0.4])
+        for _ in range(int(15 / period_seconds)):
+            self.cluster.signal_machines(machines, signal.SIGSTOP)
+            time.sleep(0.75 * period_seconds)
+            self.cluster.signal_machines(machines, signal.SIGCONT)
+            time.sleep(0.25 * period_seconds)
+
+    def inject_clone(self, machines):
+        """Starts a copy of a node while the original is paused, and then lets both run."""
+        machine, copy = random.choice(machines), self.options.directory / "copy"
+        site = next(node["site"] for node in self.cluster.get_status()["nodes"] if node["machine"] == machine)
+        self.cluster.signal_machines([machine], signal.SIGSTOP)
+        shutil.copytree(self.cluster.directory / machine, copy)
+        with self.cluster.run_copy(machine, site, copy):
+            time.sleep(random.choice([0, 20, 20]))
+            self.cluster.signal_machines([machine], signal.SIGCONT)
+            time.sleep(10)
+        shutil.rmtree(copy)
+
+    def inject_replace(self, machines):
+        """Destroys a machine and drains it, before an empty one takes its name."""
+        machine = random.choice(machines)
+        self.cluster.erase_disks([machine])
+        self.record_command("drain", "--machine", machine)
 
     def inject_reboot(self, machines):
         self.cluster.stop_machines(machines, is_reboot=True)
@@ -128,24 +161,15 @@ def shuffle_repeatedly(items):
         yield from random.sample(items, len(items))
 
 
-def record_old_build(cluster, options):
-    """Records when the last of the present processes ends."""
-    pids = set(cluster.list_pids(cluster.machines))
-    wait_until(lambda: pids.isdisjoint(cluster.list_pids(cluster.machines)), options.seconds)
-    save_record(options.output_directory, "oldBuild", startMs=0)
-
-
 def record_history(options):
     arguments = [f"--limit={name}={value}" for name, value in LIMITS.items()] + ["--allow-java-handlers"]
     arguments += [f"--nodes-per-machine={options.nodes_per_machine}", f"--failure-domain={options.failure_domain}"]
     has_own_disks = "fill_disk" in options.faults
     with LocalCluster(options.directory / "cluster", options.machines, arguments, has_own_disks) as cluster:
-        cluster.start_nodes(options.upgrade_from).wait()
+        cluster.start_nodes().wait()
         workload = Workload(options)
         with ThreadPoolExecutor() as executor:
             future = executor.submit(workload.record_history)
-            if options.upgrade_from != POSTRIDER:
-                executor.submit(record_old_build, cluster, options)
             time.sleep(options.first_fault_seconds)
             FaultInjector(cluster, options).inject_faults(workload)
             future.result()
@@ -159,7 +183,6 @@ if __name__ == "__main__":
     parser.add_argument("--failure-domain", choices=["machine", "site"], default="machine", help="what a fault hits")
     parser.add_argument("--faults", nargs="+", choices=[*DEFAULT_FAULTS, "fill_disk"], default=DEFAULT_FAULTS)
     parser.add_argument("--first-fault-seconds", type=int, default=30, help="the duration of the load without faults")
-    parser.add_argument("--upgrade-from", default=POSTRIDER, help="the bin/postrider for the first start of the nodes")
     add_load_arguments(parser)
     options = parser.parse_args()
     options.cluster = str(options.directory / "cluster/operator.json")

@@ -30,17 +30,13 @@ def is_refusal(error, code, text):
 def check_controllers(history):
     for call in history.calls["probeControllers"]:
         result, vetoed_effect_count = call["result"], 0
-        may_be_stale = "mailbox" not in result["scopes"][0] and compute_overlap_ms(call, history.calls["oldBuild"]) > 0
         for phase, (operation, hooks) in product(("installed", "removed"), HOOKS_BY_OPERATION.items()):
             veto = next(iter(hooks.intersection(result["hooks"])), None)
             refusals, is_applied = result[phase]["refusals"], result[phase]["isApplied"][operation]
             context = f"{call['prefix']}: {operation} with {veto=} {phase} at {result['scopes']} has {is_applied=}"
             history.coverage[f"{next(iter(result['scopes'][0]), 'cluster')} vetoes"] += not is_applied
             if is_applied != (veto is None or phase == "removed"):
-                if veto and may_be_stale:
-                    history.coverage["requests that a stale controller decided"] += 1
-                else:
-                    yield context
+                yield context
             if operation not in refusals:
                 vetoed_effect_count += not is_applied
                 continue
@@ -139,8 +135,8 @@ def check_suspension(history):
 def check_plans(history):
     for call in history.calls["probePlans"] + history.calls["probeLatePlans"]:
         result, expected_plans = call["result"], []
-        exemptions = history.calls["oldBuild"] + history.calls["clockSkew"]
-        may_be_aged = call["endMs"] - call["startMs"] > MIN_TRAFFIC_AGE_MS or compute_overlap_ms(call, exemptions) > 0
+        has_clock_skew = compute_overlap_ms(call, history.calls["clockSkew"]) > 0
+        may_be_aged = call["endMs"] - call["startMs"] > MIN_TRAFFIC_AGE_MS or has_clock_skew
         history.coverage["plans from exact traffic"] += not may_be_aged
         for state in result["states"]:
             counts = {item["site"]: item["messageCount"] for item in state["traffic"]}

@@ -9,7 +9,7 @@ import {
   retryCall,
   settings,
 } from './calls.js';
-import { defineRecorder, defineTracer, relay, tally } from './groups.js';
+import { defineRecorder, defineTracer, relay, tally, watchdog } from './groups.js';
 
 const { prefix, sources, hot, relays, sinks } = settings;
 const BUCKET_COUNT = 8000;
@@ -54,6 +54,41 @@ function readIdleMailboxes() {
   return { briefcases, vetoCount, deadLetterCount: deleteDeadLetters(selector, { ...CALL_OPTIONS, force: true }) };
 }
 
+const getAlarmMailbox = ({ mailbox, path }) => (path === 'relayed' ? `${mailbox}/alarm` : mailbox);
+
+function createWatchdogs(sites) {
+  for (const device of settings.watchdogs) {
+    const [sink, params] = [getAlarmMailbox(device), { sites: device.path === 'moving' ? sites : null }];
+    createMailbox(sink, { groups: watchdog, params });
+    if (device.path === 'relayed') createMailbox(device.mailbox, { groups: relay, params: { sink } });
+  }
+}
+
+function sendHeartbeats() {
+  const devices = settings.watchdogs.filter(({ language }) => language === 'script');
+  const sender = openSender(null, CALL_OPTIONS);
+  const counts = Object.fromEntries(devices.map(({ mailbox }) => [mailbox, 0]));
+  for (; isRunning(); sleep(100)) {
+    for (const { mailbox } of devices.filter(({ endMs }) => Date.now() < endMs)) {
+      sender.send(mailbox, { sentAtMs: Date.now() });
+      counts[mailbox]++;
+    }
+  }
+  retryCall('heartbeats', { counts }, () => sender.flush());
+}
+
+/** Waits up to a minute for the alarm that follows each device's last heartbeat. */
+function readWatchdogs() {
+  const deadlineMs = Date.now() + 60_000;
+  return settings.watchdogs.map((device) => {
+    waitUntilHandled(device.mailbox, { ...CALL_OPTIONS, transitive: true, onUndelivered: 'report' });
+    for (; ; sleep(200)) {
+      const briefcase = getBriefcase(getAlarmMailbox(device), watchdog, CALL_OPTIONS);
+      if (briefcase.alarms.at(-1)?.nextSentAtMs === null || Date.now() > deadlineMs) return { ...device, ...briefcase };
+    }
+  });
+}
+
 function createApplication() {
   const sites = [...new Set(listNodes().map((node) => node.site))];
   createMailboxes(sinks);
@@ -76,6 +111,7 @@ function createApplication() {
   for (const mailbox of [...sinks, sources[0]]) openSubscription(mailbox, 'history').close();
   createMailbox(`${prefix}/http`, { groups: defineRecorder('recorder') });
   createIdleMailboxes();
+  createWatchdogs(sites);
 }
 
 function sendMessages() {
@@ -218,6 +254,7 @@ function recordFinalState() {
   }
   waitUntilHandled([...sources, ...relays], { ...CALL_OPTIONS, transitive: true, onUndelivered: 'report' });
   retryCall('readIdle', {}, readIdleMailboxes);
+  retryCall('readWatchdogs', {}, readWatchdogs);
   retryCall('readHttp', {}, () => detachGroup(`${prefix}/http`, 'recorder', CALL_OPTIONS)[`${prefix}/http`].events);
   retryCall('listDeadLetters', {}, () => listDeadLetters(`${prefix}/*`));
   deleteDeadLetters(`${prefix}/*`);
@@ -227,6 +264,7 @@ function recordFinalState() {
 const roles = {
   createApplication,
   sendMessages,
+  sendHeartbeats,
   pollSubscription,
   moveRandomMailboxes,
   readRandomBriefcases,

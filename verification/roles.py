@@ -58,6 +58,18 @@ def send_messages(client, settings):
     retry_call("flush", sender.flush, **identity, lastSequences=sequences)
 
 
+def send_heartbeats(client, settings):
+    devices = [device for device in settings["watchdogs"] if device["language"] == "python"]
+    sender = client.open_sender(settings["name"])
+    counts = {device["mailbox"]: 0 for device in devices}
+    while get_time_ms() < settings["endMs"]:
+        for mailbox in (device["mailbox"] for device in devices if get_time_ms() < device["endMs"]):
+            sender.send(mailbox, {"sentAtMs": get_time_ms()})
+            counts[mailbox] += 1
+        time.sleep(0.1)
+    retry_call("heartbeats", sender.flush, counts=counts)
+
+
 def poll_subscription(client, settings):
     identity = {"mailbox": settings["mailbox"], "instance": settings["instance"]}
     subscription = client.open_subscription(settings["mailbox"], "history")
@@ -119,5 +131,10 @@ def probe_http(_, settings):
 
 
 if __name__ == "__main__":
-    role = {"sendMessages": send_messages, "pollSubscription": poll_subscription, "probeHttp": probe_http}[sys.argv[1]]
+    role = {
+        "sendMessages": send_messages,
+        "sendHeartbeats": send_heartbeats,
+        "pollSubscription": poll_subscription,
+        "probeHttp": probe_http,
+    }[sys.argv[1]]
     role(postrider.connect(timeout_seconds=240), json.loads(sys.argv[2]))

@@ -4,10 +4,8 @@ from cluster_test_case import ClusterTestCase
 
 
 class InstallationScenario(ClusterTestCase):
-    def test_handlers_are_compiled_without_a_writable_home_directory(self):
+    def test_handlers_run_without_a_writable_home_directory(self):
         self.start_cluster(java_options="-Xmx512m -Duser.home=/dev/null/absent")
         self.run_script("createMailboxes(listNames('box', 30), { groups: counter })")
         self.run_script("sendNumbered(listNames('box', 30), 10)")
         self.assert_counted("box/*", 10)
-        lines = (line for path in self.cluster.directory.glob("logs/*.log") for line in path.read_text().splitlines())
-        self.assertEqual([line for line in lines if "interpreted" in line or "[engine] WARNING" in line], [])

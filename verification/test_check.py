@@ -1,6 +1,7 @@
 """Shows that every check accepts a recorded history and rejects a copy with a planted violation.
 
 The fixture is the JSON of `read_history` for a run of local_run.py with the faults `recover`, `drain` and `drain_node`.
+The records of rule_probes.js, and of the watchdogs without a relay, are from a second run.
 """
 
 import json
@@ -12,6 +13,7 @@ import check
 import cluster_checks
 import load_checks
 import probe_checks
+import rule_checks
 from history import History
 
 SETTINGS, RECORDS = json.loads(lzma.decompress(Path(__file__).with_name("recorded-history.json.xz").read_bytes()))
@@ -347,3 +349,30 @@ class CheckTest(unittest.TestCase):
     def test_rejects_an_unhealthy_cluster(self):
         self.find_result("status")["stdout"] = json.dumps(self.history.calls["recover"][0]["statusBefore"])
         self.assert_violation(cluster_checks.check_final_health, "unhealthy")
+
+    def test_rejects_a_result_that_depends_on_commits(self):
+        result = self.find_result("probeCommitTiming")
+        for language in ("script", "java"):
+            result[language]["disturbed"] += 1
+            self.assert_violation(rule_checks.check_commit_timing, f"the {language} digests")
+
+    def test_rejects_false_early_and_missing_alarms(self):
+        devices = self.find_result("readWatchdogs")
+        devices[0]["alarms"].insert(0, {"lastSentAtMs": 0, "alarmAtMs": 1000, "nextSentAtMs": 100})
+        devices[1]["alarms"][-1]["alarmAtMs"] = devices[1]["lastSentAtMs"] + 900
+        devices[2]["alarms"].pop()
+        devices[3]["alarms"][-1]["alarmAtMs"] += 200_000
+        devices[4]["count"] -= 1
+        for expected_text in ("false alarm", "early alarm", "no alarm", "late alarm", "heartbeats"):
+            self.assert_violation(rule_checks.check_watchdogs, expected_text)
+
+    def test_rejects_a_call_that_hides_a_loss(self):
+        self.find_result("probeCleanup").update(deleteWithDeadLetter=None, summaries=[])
+        for expected_text in ("deleteWithDeadLetter", "summaries"):
+            self.assert_violation(rule_checks.check_cleanup, expected_text)
+
+    def test_rejects_a_fault_that_harms_another_group(self):
+        self.find_result("probeFaultyHandlers")["healthyEvents"].pop()
+        self.find_calls("listSuspended")[0]["result"].append({"group": "tally", "suspended": True})
+        for expected_text in ("healthyEvents", "a healthy group was suspended"):
+            self.assert_violation(rule_checks.check_isolation, expected_text)

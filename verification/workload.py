@@ -24,6 +24,9 @@ CONTROL_ROLES = 2 * ["moveRandomMailboxes", "readRandomBriefcases"] + [
     "superviseGroups",
 ]
 PROBES = ["probeControllers", "probeLimits", "probeEffects", "probeSuspension", "probePlans", "probeOutcomes"]
+RULE_PROBES = ["probeCommitTiming", "probeCleanup", "probeFaultyHandlers"]
+WATCHDOG_PATHS = ["direct", "moving", "relayed"]
+WATCHDOGS_PER_PATH = 6
 
 
 class Workload:
@@ -32,8 +35,9 @@ class Workload:
         self.processes = []
         self.is_finished = False
         self.commands = {
-            "script": [options.client, "run", str(DIRECTORY / "roles.js")],
-            "probe": [options.client, "run", str(DIRECTORY / "probes.js")],
+            "script": [POSTRIDER, "run", str(DIRECTORY / "roles.js")],
+            "probe": [POSTRIDER, "run", str(DIRECTORY / "probes.js")],
+            "rule": [POSTRIDER, "run", str(DIRECTORY / "rule_probes.js")],
             "python": [sys.executable, str(DIRECTORY / "roles.py")],
         }
         prefix = f"check-{random.getrandbits(24):06x}"
@@ -48,6 +52,14 @@ class Workload:
             "limits": json.loads(Path(options.cluster).read_text())["limits"],
             "endMs": int((time.time() + options.seconds) * 1000),
         }
+        self.settings["watchdogs"] = list(self.draw_watchdogs())
+
+    def draw_watchdogs(self):
+        """Every third device falls silent during the load, and the others at its end."""
+        for language, path, index in itertools.product(LANGUAGES, WATCHDOG_PATHS, range(WATCHDOGS_PER_PATH)):
+            silence_ms = 0 if index % 3 else random.randrange(500 * self.options.seconds)
+            mailbox = f"{self.settings['prefix']}/watchdog/{language}-{path}-{index}"
+            yield {"mailbox": mailbox, "language": language, "path": path, "endMs": self.settings["endMs"] - silence_ms}
 
     def is_sending(self):
         return time.time() * 1000 < self.settings["endMs"] and not self.is_finished
@@ -58,8 +70,7 @@ class Workload:
         argument = json.dumps(
             {**self.settings, "directory": str(DIRECTORY), "name": name, "instance": instance, **settings}
         )
-        package_directory = Path(self.options.client).resolve().parents[1] / "python"
-        environment = {"POSTRIDER_CLUSTER": self.options.cluster, "PYTHONPATH": str(package_directory)}
+        environment = {"POSTRIDER_CLUSTER": self.options.cluster, "PYTHONPATH": str(DIRECTORY.parent / "python")}
         with path.open("w") as history, path.with_suffix(".log").open("w") as log:
             command = [*self.commands[language], role, argument]
             process = subprocess.Popen(command, stdout=history, stderr=log, env={**os.environ, **environment})
@@ -95,7 +106,7 @@ class Workload:
 
     def run_tails(self, mailbox):
         """Runs `postrider tail --count` repeatedly, and terminates the instance that outlasts the load."""
-        command = [self.options.client, "tail", mailbox, f"--count={TAIL_COUNT}", "--cluster", self.options.cluster]
+        command = [POSTRIDER, "tail", mailbox, f"--count={TAIL_COUNT}", "--cluster", self.options.cluster]
         while self.is_sending():
             with TemporaryFile("w+") as output:
                 fields = {"mailbox": mailbox, "count": TAIL_COUNT, "startMs": get_time_ms()}
@@ -121,6 +132,8 @@ class Workload:
             for index, role in enumerate(CONTROL_ROLES)
         ]
         futures += [executor.submit(self.run_client, "probe", probe, probe) for probe in PROBES]
+        futures += [executor.submit(self.run_client, "rule", probe, probe) for probe in RULE_PROBES]
+        futures += [executor.submit(self.run_client, name, "sendHeartbeats", f"{name}-device") for name in LANGUAGES]
         futures += [executor.submit(self.run_client, "probe", "probeLatePlans", f"late{index}") for index in range(3)]
         futures.append(executor.submit(self.run_client, "python", "probeHttp", "probeHttp"))
         if self.options.bursts:
@@ -148,7 +161,7 @@ class Workload:
     def record_history(self):
         self.options.output_directory.mkdir(parents=True)
         (self.options.output_directory / "settings.json").write_text(json.dumps(self.settings))
-        with ThreadPoolExecutor(32) as executor:
+        with ThreadPoolExecutor(48) as executor:
             try:
                 self.run_clients(executor)
             finally:
@@ -162,7 +175,6 @@ def add_load_arguments(parser):
     parser.add_argument("--sources", type=int, default=24, help="the number of traced mailboxes")
     parser.add_argument("--hot-batch", type=int, default=500, help="messages per 50 ms from each of two hot senders")
     parser.add_argument("--bursts", action="store_true", help="also send bursts of 32 MiB/s, which cause checkpoints")
-    parser.add_argument("--client", default=POSTRIDER, help="the bin/postrider of the build whose clients to use")
 
 
 if __name__ == "__main__":
