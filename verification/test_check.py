@@ -1,7 +1,7 @@
 """Shows that every check accepts a recorded history and rejects a copy with a planted violation.
 
 The fixture is the JSON of `read_history` for a run of local_run.py with the faults `recover`, `drain` and `drain_node`.
-The records of rule_probes.js, and of the watchdogs without a relay, are from a second run.
+The records of rule_probes.js, `listSuspended` and the watchdogs without a relay are from a second run.
 """
 
 import json
