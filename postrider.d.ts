@@ -49,7 +49,8 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
 
 /**
  * Attaches groups, which start after the last accepted message.
- * The first group of a mailbox also gets the retained messages. Attaching the same group again changes nothing;
+ * The first group of a mailbox also gets the retained messages that no subscriber has acknowledged.
+ * Attaching the same group again changes nothing;
  * different code or params under an attached name throw GROUP_CONFLICT.
  * If retained messages were discarded after a subscriber acknowledged them, it returns their numbers by mailbox name.
  * @example attachGroup('rig/*', limits, { params: { maxCelsius: 85 } })

@@ -5,6 +5,7 @@ import uPlot from './uplot.js';
 const COLORS = ['#2f7ed8', '#d9822b', '#2a9d6f', '#a05cc8'];
 const AXIS_STYLE = { stroke: '#808a96', grid: { stroke: '#808a9630', width: 1 }, ticks: { show: false } };
 const HEIGHT = 150;
+const MIN_SPAN_SECONDS = 60;
 const formatCompact = new Intl.NumberFormat('en-US', { notation: 'compact', maximumFractionDigits: 1 }).format;
 const container = createElement('aside', { className: 'wide charts' });
 
@@ -20,7 +21,10 @@ function addChart(title, series, formatValue, formatTick = formatValue) {
     width: 300,
     height: HEIGHT,
     cursor: { y: false, drag: { x: false } },
-    scales: { y: { range: (_plot, _min, max) => [0, 1.1 * max || 1] } },
+    scales: {
+      x: { range: (_plot, min, max) => (max === null ? [null, null] : [Math.min(min, max - MIN_SPAN_SECONDS), max]) },
+      y: { range: (_plot, _min, max) => [0, 1.1 * max || 1] },
+    },
     axes: [
       {
         ...AXIS_STYLE,

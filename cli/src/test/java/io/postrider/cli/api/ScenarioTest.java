@@ -28,6 +28,7 @@ class ScenarioTest {
                 "controllers",
                 "suspension",
                 "repair",
+                "diagnostics",
                 "runaway-handlers",
                 "looping-groups",
                 "large-briefcases",

@@ -143,11 +143,26 @@ class MailboxCommandsTest {
 
     @Test
     void statusWaitReportsReadinessInItsExitCode() {
+        runCommand("status", "--wait", "--nodes=3", cluster.getOption()).requireSuccess();
         Commands.Result result = runCommand("status", "--wait", "--nodes=4", "--timeout=0", cluster.getOption());
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.err()).contains("3 of 4 expected nodes are up");
         assertThat(runCommand("status", "--nodes=3", cluster.getOption()).exitCode())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void statusCountsMoreProblemsThanShardsList() {
+        cluster.runScript("""
+                const names = Array.from({ length: 900 }, (_, index) => `rig/${index}`);
+                createMailboxes(names, { site: 'site-0', groups: defineGroup('check', { onMessage() { throw 1; } }) });
+                const sender = openSender();
+                for (const name of names) sender.send(name, 1);
+                sender.close();
+                waitUntilHandled(names, { onSuspended: 'report' });
+                """).requireSuccess();
+
+        assertThat(runCommand("status", cluster.getOption()).out()).contains("and 897 more of this kind");
     }
 
     @Test

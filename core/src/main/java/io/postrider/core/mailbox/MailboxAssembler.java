@@ -64,6 +64,7 @@ public final class MailboxAssembler {
                 ? ReaderOffsets.IDENTITY
                 : new ReaderOffsets(header.recoveryOffsets());
         mailbox.moveId = header.moveId();
+        mailbox.lastMessageAtMs = header.lastMessageAtMs();
         mailbox.lastChannelId = header.lastChannelId();
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();

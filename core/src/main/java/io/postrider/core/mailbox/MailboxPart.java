@@ -41,7 +41,8 @@ public sealed interface MailboxPart {
             @Nullable TimerHold moveHold,
             List<Long> recoveryOffsets,
             List<PreviousShard> previousShards,
-            @Nullable ReleasedMessages released)
+            @Nullable ReleasedMessages released,
+            long lastMessageAtMs)
             implements MailboxPart {}
 
     @Tag(2)

@@ -125,7 +125,8 @@ public final class MailboxWriter {
                 mailbox.moveHold,
                 mailbox.readerOffsets.recoveryOffsets(),
                 mailbox.previousShards,
-                mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released));
+                mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released,
+                mailbox.lastMessageAtMs));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {
