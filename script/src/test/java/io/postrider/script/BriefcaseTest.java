@@ -18,6 +18,8 @@ class BriefcaseTest {
             return new Array(3)                            | b.length === 3 && Object.keys(b).length === 0
             return [-0, NaN, 1 / 0, 2 ** 53, 1]            | Object.is(b[0], -0) && b[1] !== b[1] && b[2] > 1e308 && b[3] === 2 ** 53
             return /(?<x>a)(?<y>b)?/.exec('a').groups      | b.x === 'a' && 'y' in b && Object.getPrototypeOf(b) === null
+            return /b/.exec('ab')                          | b[0] === 'b' && b.index === 1
+            return Object.assign(new Float64Array(1000), { unit: 'C' }) | b.unit === 'C' && b.length === 1000
             return Object.create(null)                     | Object.getPrototypeOf(b) === null
             return { ['__proto__']: 1 }                    | Object.keys(b)[0] === '__proto__' && b instanceof Object
             const a = [1]; return { a, m: new Map([[a, a]]) } | b.m.get(b.a) === b.a
@@ -53,7 +55,6 @@ class BriefcaseTest {
             b.context = ctx                               | briefcase.context: it is ctx
             b.proxy = new Proxy({}, {})                   | it is a Proxy
             b.lazy = { get value() { return 1; } }        | its property 'value' is not
-            b.list = []; b.list.total = 1                 | its property 'total' is not
             b[Symbol('key')] = 1                          | its property 'Symbol(key)' is not
             for (let i = 0; i < 64; i++) b.next = [b.next] | nesting depth of at least 65
             b.list = []; b.list.length = 1e9              | maxBriefcaseBytes

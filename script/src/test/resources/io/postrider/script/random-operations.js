@@ -23,7 +23,7 @@
     const describe = (value) => (Object(value) !== value ? String(value) : `#${ids.get(value) ?? ids.set(value, ids.size).get(value)}`);
     for (const value of [...Object.values(this.phases), ctx.params.steps[0]]) describe(value);
     for (const object of ids.keys()) {
-      const state = [Object.isExtensible(object), Object.isSealed(object), Object.isFrozen(object), object.length, object.byteOffset];
+      const state = [Object.isExtensible(object), Object.isSealed(object), Object.isFrozen(object), object.length, object.byteOffset, object.unit];
       const members = object instanceof ArrayBuffer ? new Uint8Array(object) : [...this.listChildren(object), ...Object.keys(object)];
       ctx.log(Object.prototype.toString.call(object), state.map(describe).join(), Array.from(members, describe).join());
     }
@@ -77,6 +77,7 @@
     const choose = (...operations) => operations[draw(operations.length)]();
     if (draw(60) === 0) return typeof [Object.freeze, Object.seal, Object.preventExtensions][ArrayBuffer.isView(target) ? 2 : draw(3)](target);
     if (draw(25) === 0) return Reflect.set(ctx.briefcase, ['object', 'array', 'map', 'set'][draw(4)], Object(value) === value ? value : []);
+    if (draw(20) === 0) return [target.unit === value, draw(4) ? Reflect.set(target, 'unit', value) : delete target.unit];
     if (target instanceof Date) return target.setTime(draw(1000));
     if (ArrayBuffer.isView(target)) return target[draw(length)]++;
     if (target instanceof Map || target instanceof Set) {

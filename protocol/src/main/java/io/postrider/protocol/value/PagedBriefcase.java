@@ -113,7 +113,9 @@ public final class PagedBriefcase {
             case ValueTag.NULL -> {
                 Slice value = chain.getFirst().entries;
                 // A reference points past the attributes.
-                reader.reset(value).peekTag();
+                if (reader.reset(value).peekTag() == ValueTag.WITH_PROPERTIES) {
+                    reader.skipHeader();
+                }
                 positionsByPageId.put(id, output.getSize() + reader.getPosition() - value.offset());
                 pendingRanges.push(value);
             }

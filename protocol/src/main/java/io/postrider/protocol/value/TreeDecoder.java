@@ -81,6 +81,13 @@ final class TreeDecoder {
             case MAP -> readMap(depth);
             case OBJECT ->
                 readProperties(beginContainer(new LinkedHashMap<>(), depth), reader.beginObject(), depth + 1);
+            case WITH_PROPERTIES -> {
+                Values.checkDepth(depth + 1, Values.MAX_DEPTH);
+                reader.skipHeader();
+                Object owner = readValue(depth + 1);
+                readValue(depth + 1);
+                yield owner;
+            }
             case ERROR -> readError(depth);
             case REFERENCE -> readReference();
         };

@@ -238,6 +238,10 @@ public class ValueReader {
                 beginError();
                 return readKeyBlock().getKeyCount();
             }
+            case ValueTag.WITH_PROPERTIES -> {
+                readTag();
+                return 2;
+            }
             case ValueTag.VIEW -> {
                 beginTypedArray();
                 readVarInt();

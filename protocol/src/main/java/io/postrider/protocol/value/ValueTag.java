@@ -52,6 +52,8 @@ public final class ValueTag {
      * level, its class, or the constant that it is. {@link ValueReader} skips it.
      */
     public static final int ATTRIBUTE = 24;
+    /** An array, Set, Map, date or typed array of a briefcase, then an object with its named properties, which Java omits. */
+    public static final int WITH_PROPERTIES = 25;
     /** The tags from this one to 255 are the integers 0 to 127. */
     public static final int SMALL_INTEGER = 128;
 

@@ -18,7 +18,9 @@ public enum ValueType {
     TYPED_ARRAY,
     ERROR,
     /** A second occurrence of an object in a JavaScript briefcase or a cyclic value. */
-    REFERENCE;
+    REFERENCE,
+    /** See {@link ValueTag#WITH_PROPERTIES}. */
+    WITH_PROPERTIES;
 
     static ValueType fromTag(int tag) {
         return switch (tag) {
@@ -35,6 +37,7 @@ public enum ValueType {
             case ValueTag.OBJECT, ValueTag.NULL_PROTOTYPE_OBJECT -> OBJECT;
             case ValueTag.TYPED_ARRAY, ValueTag.VIEW -> TYPED_ARRAY;
             case ValueTag.ERROR -> ERROR;
+            case ValueTag.WITH_PROPERTIES -> WITH_PROPERTIES;
             case ValueTag.REFERENCE -> REFERENCE;
             default -> {
                 if (tag < ValueTag.SMALL_INTEGER) {
@@ -47,6 +50,6 @@ public enum ValueType {
 
     /** Returns whether a value of this type can be the target of a reference. */
     boolean hasIdentity() {
-        return compareTo(BYTES) >= 0 && this != REFERENCE;
+        return compareTo(BYTES) >= 0 && compareTo(REFERENCE) < 0;
     }
 }

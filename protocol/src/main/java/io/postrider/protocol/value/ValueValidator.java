@@ -34,7 +34,7 @@ final class ValueValidator {
             bufferSizes.add(-1);
         }
         switch (type) {
-            case ARRAY, SET, MAP, OBJECT, ERROR -> validateElements(reader.skipHeader(), depth + 1);
+            case ARRAY, SET, MAP, OBJECT, ERROR, WITH_PROPERTIES -> validateElements(reader.skipHeader(), depth + 1);
             case BYTES, TYPED_ARRAY -> {
                 bufferSizes.set(index, validateBinary(depth));
                 return bufferSizes.getInt(index);

@@ -102,6 +102,8 @@ export class BriefcaseDecoder extends Decoder {
         this.readString();
         this.readVarInt();
         return this.readShape(0).keys.length;
+      case Tag.WITH_PROPERTIES:
+        return 2;
       case Tag.VIEW:
         for (let index = 0; index < 3; index++) this.readVarInt();
         return 1;

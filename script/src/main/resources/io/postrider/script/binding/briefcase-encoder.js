@@ -1,15 +1,13 @@
 import { isPooled } from './byte-pool.js';
 import { Encoder, InvalidValue } from './encoder.js';
 import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, Integrity, Tag } from './format.js';
-import { opaqueObjects } from './intrinsics.js';
+import { opaqueObjects, viewsWithProperties } from './intrinsics.js';
+import { parseIndex } from './traps.js';
 
 /** @import { Definition } from './definitions.js' */
 
 /** A bundle marks the classes that have private fields, which no codec can read. */
 const PRIVATE_FIELDS = Symbol.for('postrider.private');
-
-/** Listing the keys of a typed array creates a string for each element. */
-const MAX_CHECKED_VIEW_BYTES = 256;
 
 const BUILT_IN_PROTOTYPES = new Set([
   null,
@@ -76,8 +74,14 @@ export class BriefcaseEncoder extends Encoder {
   writeInline(object, depth) {
     const base = this.inspectObject(object);
     this.writeAttributes(getIntegrity(object), Object.getPrototypeOf(object), base);
+    const namedKeys = this.listNamedKeys(object, base);
+    if (namedKeys.length > 0) this.output.writeByte(Tag.WITH_PROPERTIES);
     this.positions?.set(object, this.output.position);
     this.writeContent(object, base, depth);
+    if (namedKeys.length > 0) {
+      this.output.writeByte(Tag.OBJECT);
+      this.writeProperties(object, namedKeys, depth);
+    }
   }
 
   /** @param {number} integrity @param {any} prototype @param {object | null} base */
@@ -103,7 +107,8 @@ export class BriefcaseEncoder extends Encoder {
     const symbols = Object.getOwnPropertySymbols(object);
     if (symbols.length > 0) throw createPropertyError(symbols[0]);
     if (base === Object.prototype || base === null) this.checkDescriptors(object);
-    else if (!(object instanceof Error)) this.checkNamedKeys(object);
+    else if (base === ArrayBuffer.prototype && Object.keys(object).length > 0)
+      throw createPropertyError(Object.keys(object)[0]);
     return base;
   }
 
@@ -120,14 +125,16 @@ export class BriefcaseEncoder extends Encoder {
     }
   }
 
-  /** Named keys follow the indexes, so the last key shows whether there is one. @param {object} object */
-  checkNamedKeys(object) {
-    const isView = ArrayBuffer.isView(object);
-    if (isView && object.byteLength > MAX_CHECKED_VIEW_BYTES) return;
-    const lastKey = Object.keys(object).at(-1);
-    if (lastKey !== undefined && !((isView || Array.isArray(object)) && String(Number(lastKey) >>> 0) === lastKey)) {
-      throw createPropertyError(lastKey);
-    }
+  /** Returns the keys that the content of `object` omits. @param {object} object @param {object | null} base */
+  listNamedKeys(object, base) {
+    if (base === Object.prototype || base === null) return [];
+    const isTypedArray = ArrayBuffer.isView(object) && base !== DataView.prototype;
+    // Listing the keys creates a string for each element.
+    if (isTypedArray ? !viewsWithProperties.has(object) : object instanceof Error) return [];
+    const keys = Object.keys(object);
+    return isTypedArray || Array.isArray(object)
+      ? keys.slice(keys.findLastIndex((key) => parseIndex(key) >= 0) + 1)
+      : keys;
   }
 
   /** @param {any} object @param {any} type @param {number} depth */

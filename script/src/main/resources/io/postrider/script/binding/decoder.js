@@ -27,6 +27,15 @@ function compileShape(keys) {
   return createFunction('decoder', 'depth', `return {${fields}}`);
 }
 
+/** @type {(owner: any, properties: object) => unknown} */
+function addProperties(owner, properties) {
+  for (const [key, value] of Object.entries(properties)) {
+    if (key in owner) defineValue(owner, key, value);
+    else owner[key] = value;
+  }
+  return owner;
+}
+
 /** Decodes bodies and params. It skips attributes, and throws a TypeError or RangeError for invalid input. */
 export class Decoder extends ByteReader {
   /** @type {Map<number, any> | null} Objects by position. References are rare, so only a second pass records them. */
@@ -119,6 +128,9 @@ export class Decoder extends ByteReader {
         return this.readError(this.addTarget(start, new Error()), depth + 1);
       case Tag.REFERENCE:
         return this.readReference(start);
+      case Tag.WITH_PROPERTIES:
+        this.checkDepth(depth + 1);
+        return addProperties(this.readValue(depth + 1), this.readValue(depth + 1));
       case Tag.ATTRIBUTE:
         return this.readWithAttribute(depth);
       default:

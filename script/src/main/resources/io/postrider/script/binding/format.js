@@ -25,6 +25,7 @@ export const Tag = Object.freeze({
   PAGE: 22,
   PAGE_REFERENCE: 23,
   ATTRIBUTE: 24,
+  WITH_PROPERTIES: 25,
   SMALL_INTEGER: 128,
 });
 

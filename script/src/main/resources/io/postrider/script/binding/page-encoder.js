@@ -76,11 +76,20 @@ export class PageEncoder extends BriefcaseEncoder {
         chainCount = store.openChains.length;
         this.discardDrafts();
         this.positions = new NativeMap();
-        for (let index = 0; index < chainCount; index++) store.openChains[index].draftPages(this);
+        for (let index = 0; index < chainCount; index++) this.draftChain(store.openChains[index]);
       }
     } catch (error) {
       throw convertError(error, (this.drafts.at(-1)?.chain.depth ?? 0) > 1 ? 'briefcase[...]' : 'briefcase');
     }
+  }
+
+  /** The pages of a container have no room for named properties, so one that gets some becomes a single entry. @param {Chain} chain */
+  draftChain(chain) {
+    const isProxy =
+      chain.materialized === null &&
+      (chain.tag === Tag.ARRAY || chain.tag === Tag.OBJECT || chain.tag === Tag.NULL_PROTOTYPE_OBJECT);
+    if (chain.tag !== Tag.NULL && !isProxy && this.chooseTag(chain.value) === Tag.NULL) chain.draftSingleEntry(this);
+    else chain.draftPages(this);
   }
 
   /** This only bounds the work, so it leaves room for page references. @param {number} additionalBytes */
@@ -143,6 +152,7 @@ export class PageEncoder extends BriefcaseEncoder {
   /** Returns Tag.NULL for an object that is stored as a single entry. @param {object} object @returns {number} */
   chooseTag(object) {
     const base = this.inspectObject(object);
+    if (this.listNamedKeys(object, base).length > 0) return Tag.NULL;
     for (const [tag, prototype] of PROTOTYPES_BY_TAG) if (prototype === base) return tag;
     return Tag.NULL;
   }

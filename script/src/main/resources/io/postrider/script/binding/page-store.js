@@ -196,7 +196,8 @@ export class PageStore {
   storePage(encoder, chain, page, start, end) {
     const { output } = encoder;
     const headerStart = output.position;
-    if (page === chain.first) {
+    if (chain.isSingleEntry) output.writeHeader(Tag.NULL, chain.depth);
+    else if (page === chain.first) {
       output.writeHeader(chain.tag, chain.depth);
       encoder.writeAttributes(chain.integrity, chain.prototype, PROTOTYPES_BY_TAG.get(chain.tag) ?? null);
     }

@@ -52,6 +52,7 @@ export class Chain {
   /** @type {any} What handlers see. It is valid while `isOpen`, which ends at the next commit. */
   value = null;
   isOpen = false;
+  isSingleEntry = false;
   /** @type {any} An ordinary object that holds all entries, and that replaces all pages at the next commit. */
   materialized = null;
   /** @type {BriefcaseDecoder | null} */
@@ -71,8 +72,9 @@ export class Chain {
   }
 
   getValue() {
-    // An error can refer to itself while it is decoded.
-    if (this.activeDecoder !== null) return this.activeDecoder.targets?.values().next().value;
+    // A single entry can refer to itself while it is decoded. It is the first target, unless it is a view of that one.
+    const targets = this.activeDecoder?.targets;
+    if (targets) return targets.get(Math.min(...targets.keys().take(2)));
     if (!this.isOpen) this.store.addOpenChain(this, this.createValue());
     return this.value;
   }
@@ -105,8 +107,14 @@ export class Chain {
 
   /** Encodes all that may have changed. @param {PageEncoder} encoder */
   draftPages(encoder) {
-    const draft = encoder.beginDraft(this, [this.first]);
-    encoder.writeInline(this.materialized, this.depth);
+    this.draftSingleEntry(encoder);
+  }
+
+  /** @param {PageEncoder} encoder */
+  draftSingleEntry(encoder) {
+    this.isSingleEntry = true;
+    const draft = encoder.beginDraft(this, this.listPages());
+    encoder.writeInline(this.value, this.depth);
     draft.endEntry();
   }
 
@@ -145,6 +153,8 @@ export class Chain {
   }
 
   close() {
+    // A container that has become a single entry needs a chain of another class.
+    if (this.isSingleEntry) this.first.chain = null;
     this.value = null;
     this.materialized = null;
     this.isOpen = false;
