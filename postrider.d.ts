@@ -526,6 +526,8 @@ interface MoveResult extends Required<Target> {
 interface MailboxDescription extends MoveResult {
   backlog: number;
   backlogBytes: number;
+  /** The acknowledged messages that were discarded before the first group was attached. */
+  missedMessageCount: number;
   /** The age of the oldest event that a group, a subscription or a future first group has yet to take; 0 without one. */
   oldestUnhandledAgeMs: number;
   /** When the last message was accepted. */

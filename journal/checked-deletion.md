@@ -34,8 +34,8 @@ The destination accepted the send and deleted itself, and the source lost the ac
 | Keep a mailbox until its sends are handled | A slow destination would block the name, and a cycle forever. Not built. |
 | Tombstones in the directory | Chosen. A source with many routes also replaces those to deleted mailboxes with their tombstones' destinations. |
 
-Tombstones are bounded at 65,536 destinations per cluster. A wait can miss a path whose tombstone is older than that and was not
-yet absorbed by its source.
+Tombstones are bounded at 65,536 destinations per cluster. Evicted ones merge into 64 name prefixes per directory shard, so a wait may cover
+too much but never too little. An error after an eviction was rejected, because it would break every long-running job workload.
 
 A wait's rounds now repeat only for mailboxes that completed an effect, instead of those that accepted an event.
 

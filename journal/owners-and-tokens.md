@@ -14,12 +14,12 @@ HTTP requests share the gateway's connection, so their handles are signed. A han
 which keeps those of 0.4.0 working.
 
 The first rule gave a subscription to its creator alone. Our own verification workload creates subscriptions as the operator and reads them from Python,
-so users will too. Now the creator alone deletes, and the first reader acknowledges.
+so users will too. The second rule gave it to its first reader, which let any device acknowledge an operator's unread messages. Now the operator names the reader.
 
 ## Tokens
 
 Copying all tokens to 2,000 nodes does not scale. A token therefore carries its signed patterns, and only revoked ids travel, with the controllers.
-A lease on that list would make sends depend on the catalog, so a revocation names the nodes that did not confirm it instead.
+A lease on that list would make sends depend on the catalog, so a revocation fails instead, and names the nodes that did not confirm it.
 
 Three local nodes and the clients on six cores, one run each:
 

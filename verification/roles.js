@@ -108,7 +108,7 @@ function createApplication() {
     retryCall('describe', { mailbox }, () => describeMailbox(mailbox).epoch);
     attachGroup(mailbox, groups);
   });
-  for (const mailbox of [...sinks, sources[0]]) openSubscription(mailbox, 'history').close();
+  for (const mailbox of [...sinks, sources[0]]) openSubscription(mailbox, 'history', { reader: 'device' }).close();
   createMailbox(`${prefix}/http`, { groups: defineRecorder('recorder') });
   createIdleMailboxes();
   createWatchdogs(sites);

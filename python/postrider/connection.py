@@ -49,6 +49,7 @@ class ConnectionPool:
         self._fast_url_index = -1
         self._upload_rate = 0.0
         self._untrusted_urls: set[str] = set()
+        self._failed_urls: set[str] = set()
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._response_time = 0.0
         self._closed = threading.Event()
@@ -91,7 +92,14 @@ class ConnectionPool:
             if isinstance(cause, TimeoutError):
                 self._record_upload(len(content), start_time)
             self._release_connection(url_index, connection, failed=True)
+            self._failed_urls.add(url)
             raise self._convert_exception(url, cause) from cause
+        if error and response.status == 401 and "is revoked" not in error.message:
+            # The address may now belong to another cluster. The token is at fault only if no seed has accepted it.
+            self._release_connection(url_index, connection, failed=True)
+            self._failed_urls.add(url)
+            is_final = not self._response_time and self._failed_urls.issuperset(self._nodes.seed_urls)
+            raise PostriderError(error.code, f"{url}: {error.message}", retryable=not is_final)
         self._record_upload(len(content), start_time)
         self._response_time = time.monotonic()
         if error is None:

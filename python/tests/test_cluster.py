@@ -1,10 +1,12 @@
 """Tests against a real cluster. PythonClientTest starts it, creates the mailboxes and injects the faults."""
 
+import http.server
 import json
 import os
 import select
 import subprocess
 import sys
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -22,6 +24,16 @@ def read_messages(subscription: postrider.Subscription, message_count: int) -> l
             raise AssertionError(f"received {len(messages)} of {message_count} messages")
         messages += batch
     return messages
+
+
+class ForeignNode(http.server.BaseHTTPRequestHandler):
+    """Answers like a node of another cluster."""
+
+    def do_POST(self) -> None:
+        error = {"code": "UNAUTHORIZED", "message": "unknown token", "retryable": False, "outcome": "notApplied"}
+        self.send_response_only(401)
+        self.end_headers()
+        self.wfile.write(json.dumps({"error": error}).encode())
 
 
 class ClientTestCase(unittest.TestCase):
@@ -45,6 +57,20 @@ class ClusterTest(ClientTestCase):
         subscription.acknowledge(messages[1].offset)
         self.assertEqual(self.client.open_subscription("python/values", "reader").poll(0)[0], messages[2])
         subscription.delete()
+
+    def test_token_is_refused_only_if_no_seed_accepts_it(self) -> None:
+        server = http.server.HTTPServer(("127.0.0.1", 0), ForeignNode)
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        threading.Thread(target=server.serve_forever).start()
+        seeds = json.loads(Path(os.environ["POSTRIDER_CLUSTER"]).read_bytes())["seeds"]
+        urls = [f"http://{address}" for address in [f"127.0.0.1:{server.server_port}", *seeds]]
+        for _ in range(30):
+            with postrider.Client(urls, self.token) as client:
+                client.open_sender("foreign").close()
+        with postrider.Client(urls, "wrong") as client, self.assertRaises(postrider.PostriderError) as raised:
+            client.open_sender("foreign")
+        self.assertEqual((raised.exception.code, raised.exception.retryable), ("UNAUTHORIZED", False))
 
     def test_new_instance_resumes_and_fences_the_old_one(self) -> None:
         old_sender = self.client.open_sender("rig")

@@ -174,7 +174,7 @@ paths:
           description: >-
             What describeMailbox returns to a script: name, node, machine, site, epoch, backlog, backlogBytes, groups,
             subscriptions, outbox, deadLetterCount, channelCount, movePhase, deleting, replicas, traffic, senders,
-            oldestUnhandledAgeMs and lastMessageAtMs.
+            oldestUnhandledAgeMs, lastMessageAtMs and missedMessageCount.
         default: { $ref: "#/components/responses/Error" }
   /v1/mailboxes:
     get:

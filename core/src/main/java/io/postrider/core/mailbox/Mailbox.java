@@ -33,6 +33,9 @@ public final class Mailbox extends MailboxHotFields {
 
     public ReleasedMessages released = ReleasedMessages.NONE;
 
+    /** The released messages that were discarded before the latest first group was attached. */
+    public long missedMessageCount;
+
     public int lastChannelId;
     public int lastGroupId;
     public long lastTimerGeneration;

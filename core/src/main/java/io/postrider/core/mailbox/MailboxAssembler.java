@@ -59,6 +59,7 @@ public final class MailboxAssembler {
         mailbox.epoch = header.epoch();
         mailbox.inbox.releaseBefore(header.firstOffset());
         mailbox.retainedOffset = header.retainedOffset();
+        mailbox.missedMessageCount = header.missedMessageCount();
         mailbox.released = Objects.requireNonNullElse(header.released(), ReleasedMessages.NONE);
         mailbox.readerOffsets = header.recoveryOffsets().isEmpty()
                 ? ReaderOffsets.IDENTITY

@@ -42,7 +42,8 @@ public sealed interface MailboxPart {
             List<Long> recoveryOffsets,
             List<PreviousShard> previousShards,
             @Nullable ReleasedMessages released,
-            long lastMessageAtMs)
+            long lastMessageAtMs,
+            long missedMessageCount)
             implements MailboxPart {}
 
     @Tag(2)

@@ -126,7 +126,8 @@ public final class MailboxWriter {
                 mailbox.readerOffsets.recoveryOffsets(),
                 mailbox.previousShards,
                 mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released,
-                mailbox.lastMessageAtMs));
+                mailbox.lastMessageAtMs,
+                mailbox.missedMessageCount));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -62,6 +62,7 @@ final class Descriptions {
                 sumTraffic(mailbox, true),
                 measureAgeMs(mailbox, findOldestOffset(mailbox), nowMs),
                 mailbox.lastMessageAtMs,
+                mailbox.missedMessageCount,
                 isDetailed ? describeDetails(mailbox, leadership.clock.getNowMs() + mailbox.clockOffsetMs) : null);
     }
 

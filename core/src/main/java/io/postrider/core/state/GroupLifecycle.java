@@ -56,7 +56,10 @@ final class GroupLifecycle {
         }
         long startOffset = mailbox.getGroupStartOffset();
         long missedCount = mailbox.released.discardedCount();
-        mailbox.released = ReleasedMessages.NONE;
+        if (mailbox.isRetaining()) {
+            mailbox.missedMessageCount = missedCount;
+            mailbox.released = ReleasedMessages.NONE;
+        }
         for (GroupDefinition definition : additions) {
             Group group = new Group(mailbox, ++mailbox.lastGroupId, definition, startOffset);
             mailbox.addGroup(group);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param traffic messages accepted in the last one to two minutes, by the senders' sites
  * @param oldestUnhandledAgeMs the age of the oldest event in the backlog, or 0 without one
  * @param lastMessageAtMs when the last message was accepted, or 0 before the first
+ * @param missedMessageCount the acknowledged messages that were discarded before the first group was attached
  * @param details null in a list of mailboxes
  */
 public record MailboxDescription(
@@ -29,6 +30,7 @@ public record MailboxDescription(
         List<SiteTraffic> traffic,
         long oldestUnhandledAgeMs,
         long lastMessageAtMs,
+        long missedMessageCount,
         @Nullable Details details) {
     /**
      * An attached group. Its state is {@code active}, {@code suspended} or {@code detaching}.

@@ -61,12 +61,11 @@ final class ReadinessCheck {
         ClusterStatus status = result.join();
         for (NodeController controller : expected) {
             LocalNode node = controller.getNode();
-            // The port alone could belong to the cluster of which this directory is a copy.
+            long pid = controller.findProcess().map(ProcessHandle::pid).orElse(-1L);
+            // The port could belong to the original of a copied cluster, and the directory to a retired node.
             if (status.nodes().stream()
-                    .noneMatch(entry -> entry.process()
-                                    .dataDirectory()
-                                    .equals(node.dataDirectory().toString())
-                            && !entry.state().equals("down"))) {
+                    .noneMatch(entry ->
+                            entry.process().pid() == pid && !entry.state().equals("down"))) {
                 return "a node of " + node.machine() + " has not joined or does not answer";
             }
         }

@@ -57,6 +57,7 @@ public final class Views {
         Map<String, @Nullable Object> view = describeLocation(mailbox.name(), mailbox.node(), mailbox.location());
         view.put("backlog", mailbox.backlog());
         view.put("backlogBytes", mailbox.backlogBytes());
+        view.put("missedMessageCount", mailbox.missedMessageCount());
         view.put("oldestUnhandledAgeMs", mailbox.oldestUnhandledAgeMs());
         view.put("lastMessageAtMs", mailbox.lastMessageAtMs() == 0 ? null : mailbox.lastMessageAtMs());
         List<Map<String, @Nullable Object>> groups =

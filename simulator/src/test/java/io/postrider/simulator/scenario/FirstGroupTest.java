@@ -48,6 +48,12 @@ class FirstGroupTest {
 
         assertThat(cluster.await(scenario.operator.attachGroup(Selector.of("rig"), GROUP)))
                 .isEqualTo(Map.of("rig", 1000L));
+        scenario.moveMailbox("rig", scenario.getMachine(2));
+        assertThat(cluster.await(scenario.operator.describeMailbox("rig"))
+                        .orElseThrow()
+                        .description()
+                        .missedMessageCount())
+                .isEqualTo(1000);
         scenario.finishAndCheck();
         assertThat(mailbox.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(3);
         assertThat(scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL)).isZero();

@@ -14,6 +14,7 @@ import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.workload.RandomFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -81,6 +82,27 @@ class WatchdogTest {
             scheduler.runUntil(() -> alarmedMailboxes.size() == deviceCount, 10_000);
             assertThat(alarmedMailboxes).as("seed %d", seed).hasSize(deviceCount);
             scenario.finishAndCheck();
+        }
+    }
+
+    /** A device's own link is beyond R2, so the network loses only the frames of a partition between servers. */
+    @Test
+    void randomFaultsAndMovesRaiseNoAlarm() {
+        for (long seed = 1; seed <= Long.getLong("watchdog.seedCount", 2); seed++) {
+            startDevices(seed, seed % 2 == 0 ? 2 : 0);
+            RandomFaults faults = new RandomFaults(scenario.cluster, false);
+            for (int count = 0; count < 6; count++) {
+
+                var _ = scenario.startMove("*", scenario.getMachine(count % 3));
+                faults.injectRandomFault();
+                scheduler.runFor(scheduler.drawLogUniform(100, 5000));
+            }
+            faults.stop();
+            scheduler.runFor(20_000);
+            assertThat(alarmedMailboxes).as("seed %d", seed).isEmpty();
+
+            scenario.stopTraffic();
+            scenario.cluster.waitUntil("each silent device has an alarm", () -> alarmedMailboxes.size() == deviceCount);
         }
     }
 
@@ -160,6 +182,7 @@ class WatchdogTest {
         scenario.history.addListener(new HistoryListener() {
             @Override
             public void onLogLine(MailboxHistory mailbox, LogLine line) {
+                scheduler.trace(() -> "alarm of " + mailbox.name);
                 alarmedMailboxes.add(mailbox.name);
             }
         });
