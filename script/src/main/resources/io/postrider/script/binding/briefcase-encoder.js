@@ -1,13 +1,16 @@
 import { isPooled } from './byte-pool.js';
 import { Encoder, InvalidValue } from './encoder.js';
 import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, Integrity, Tag } from './format.js';
-import { opaqueObjects, viewsWithProperties } from './intrinsics.js';
+import { opaqueObjects } from './intrinsics.js';
 import { parseIndex } from './traps.js';
 
 /** @import { Definition } from './definitions.js' */
 
 /** A bundle marks the classes that have private fields, which no codec can read. */
 const PRIVATE_FIELDS = Symbol.for('postrider.private');
+
+/** Listing the keys of a typed array creates a string for each element. */
+const MAX_LISTED_VIEW_LENGTH = 1024;
 
 const BUILT_IN_PROTOTYPES = new Set([
   null,
@@ -129,8 +132,8 @@ export class BriefcaseEncoder extends Encoder {
   listNamedKeys(object, base) {
     if (base === Object.prototype || base === null) return [];
     const isTypedArray = ArrayBuffer.isView(object) && base !== DataView.prototype;
-    // Listing the keys creates a string for each element.
-    if (isTypedArray ? !viewsWithProperties.has(object) : object instanceof Error) return [];
+
+    if (isTypedArray ? Reflect.get(object, 'length') > MAX_LISTED_VIEW_LENGTH : object instanceof Error) return [];
     const keys = Object.keys(object);
     return isTypedArray || Array.isArray(object)
       ? keys.slice(keys.findLastIndex((key) => parseIndex(key) >= 0) + 1)

@@ -29,10 +29,7 @@ function compileShape(keys) {
 
 /** @type {(owner: any, properties: object) => unknown} */
 function addProperties(owner, properties) {
-  for (const [key, value] of Object.entries(properties)) {
-    if (key in owner) defineValue(owner, key, value);
-    else owner[key] = value;
-  }
+  for (const [key, value] of Object.entries(properties)) defineValue(owner, key, value);
   return owner;
 }
 

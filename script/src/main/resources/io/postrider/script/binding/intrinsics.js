@@ -115,25 +115,7 @@ export function checkIntrinsics() {
   throw new TypeError('Array.prototype is read-only');
 }
 
-/** @type {WeakSet<object>} The typed arrays to which a named property was assigned. */
-export const viewsWithProperties = new WeakSet();
-
-/** The assignment of a new property searches the prototype chain, and that of an element does not. */
-function observeViewProperties() {
-  const observer = new Proxy(
-    {},
-    {
-      set(target, key, value, receiver) {
-        viewsWithProperties.add(receiver);
-        return Reflect.set(target, key, value, receiver);
-      },
-    },
-  );
-  Object.setPrototypeOf(Object.getPrototypeOf(Uint8Array.prototype), observer);
-}
-
 export function restrictGlobals() {
-  observeViewProperties();
   const functionSamples = [() => {}, function* () {}, async () => {}, async function* () {}];
   for (const name of Object.getOwnPropertyNames(globalThis)) {
     if (!GLOBAL_NAMES.includes(name)) Reflect.deleteProperty(globalThis, name);
