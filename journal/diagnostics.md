@@ -1,0 +1,46 @@
+# Finding the late and the hottest mailboxes
+
+A trial with 20,000 rigs could not show why one was late. Its hottest list named random rigs at 34-53 messages/s, although each got 0.5,
+and missed one at 10. The message path was not to pay for better answers.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Hottest | Sample one message in up to 1,024 | The fault: one sample outweighed a true rate of 10/s. |
+| | A Space-Saving sketch | Its error is the total rate divided by its counters, and each run needs a hash lookup. Not built. |
+| | A counter beside the mailbox's hot fields, and ten candidates behind a threshold | Chosen. It is exact and needs no scan. A window of 10 s resolves 0.1/s, so the top of a fleet at 0.5 shows 0.6. |
+| Handler time | Read a clock around each task | In V8 that is a call into Java for each task. Not built. |
+| | Divide a batch's time among its runs | It would blame the neighbours of a slow group. Not built. |
+| | Count the watchdog's ticks in each task | Chosen. A handler of 60 ms showed 52 ms on overloaded cores, probably because ticks were late. |
+| Lag | Scan on request, skipping mailboxes without events | Chosen, as for the health check. |
+| Plots | Each node keeps the collections that its viewers caused | Chosen. Collecting without a viewer would wake every node and write to its log. |
+
+Senders, timers and params are only in `describeMailbox`, because `planMoves` and `listMailboxes` describe whole fleets.
+
+## Measurements
+
+`benchmarks/diagnostics.js` sent 10,430 messages/s to four local nodes. Each size ran once, on 26 cores with a load average of about 100 from
+other work. That load was higher during the first column, so the figures are upper bounds and do not show scaling.
+
+| | 20,000 mailboxes | 200,000 |
+|---|---|---|
+| Hottest, for true rates of 300, 100, 20 and 10 | 300, 100, 20.2, 10 | 300, 100, 20, 10 |
+| `/v1/status`: median and maximum of 16 | 53 ms, 474 ms | 36 ms, 157 ms |
+| `postrider status`, with its JVM's start | 2.2 s | 1.2 s |
+| `/metrics` | 26-66 ms | 18-30 ms |
+| `describeMailbox`; `listMailboxes`, from a script | 96 ms; 5.6 s | 35 ms; 10.3 s |
+| First view over HTTPS: overview; mailbox | 3.0 s; 1.0 s | 1.3 s; 0.4 s |
+| `status` with 19,999 suspended groups | 1.5 s | Not measured: the machine ran out of memory |
+| Warning after the page's node froze | 5.9 s | Likewise |
+| A controller vetoes the delete of every mailbox | 4.0 s | 5.1 s |
+| Python `get_last_sequences` of 5,000, with an issued token | 1.8 s | 0.7 s |
+| `send --resume` of 1,000,000 lines after SIGKILL, exact | 9 s | 5 s |
+| Backup: stop, `tar`, start until healthy | 3.0 + 2.0 + 17.5 s, 382 MiB | 4.2 + 0.9 + 17.7 s, 468 MiB |
+| Restore until healthy | 13.4 s | 16.8 s |
+
+A restore kept the mailbox count and a checked briefcase, and dropped a mailbox created after the backup. At 200,000, a rebalancing policy moved
+its mailboxes after its script had exited, and survived the restart and the restore. The test harness ran 200,000 messages through one mailbox in 63 s.
+Repair is timed in [rebalancing.md](rebalancing.md), and tokens in [owners-and-tokens.md](owners-and-tokens.md).
+
+The summary for 2,000 nodes and the page for 600 machines were tested with generated reports, not with such clusters.

@@ -1,0 +1,44 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.model.StageLatency;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class StatusHistoryTest {
+    private final StatusHistory history = new StatusHistory();
+
+    @Test
+    void sampleCoversOnlyItsIntervalAndIgnoresARestart() {
+        addTotals(0, 1000, List.of(0L, 0L, 0L, 50L));
+        addTotals(2, 1600, List.of(0L, 100L, 0L, 50L));
+        addTotals(4, 10, List.of(1L));
+
+        List<StatusHistory.Sample> samples = history.listSamples();
+        assertThat(samples).extracting(StatusHistory.Sample::messagesPerSecond).containsExactly(300.0, 0.0);
+        assertThat(samples.getFirst().p99Ms().get("replication")).isBetween(0.25f, 0.256f);
+        assertThat(samples.getLast().p99Ms()).isEmpty();
+    }
+
+    private void addTotals(int second, long messageCount, List<Long> bucketCounts) {
+        ShardReport.Totals totals = new ShardReport.Totals(
+                messageCount,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(new StageLatency(StageLatency.Stage.REPLICATION, bucketCounts, 0)),
+                0);
+        ShardReport report = new ShardReport(
+                9, 1, 0, 0, 0, 0, 0, false, totals, List.of(), List.of(), List.of(), List.of(), List.of());
+        history.addStatus(
+                new ClusterStatus(List.of(), true, List.of(), List.of(), List.of(report)),
+                TimeUnit.SECONDS.toMillis(second),
+                TimeUnit.SECONDS.toNanos(second));
+    }
+}
