@@ -72,7 +72,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
             List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1", "-XX:SurvivorRatio=3");
 
     /**
-     * For a node with less than two cores. The C2 compiler would take the core from the event loop for minutes, and a small
+     * For a node with at most one core. The C2 compiler would take the core from the event loop for minutes, and a small
      * young generation keeps pauses short. The last two options keep the code cache from starting full collections. See
      * journal/scale-machines.md.
      */
@@ -166,12 +166,12 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
         long initialHeapMib = heapMib / 4;
         if (hasDefaultHeap) {
             options.addAll(List.of("-Xmx" + heapMib + "m", "-Xms" + initialHeapMib + "m"));
-            if (processorCount > 1 && heapMib > MIN_SMALL_REGION_HEAP_MIB && heapMib <= MAX_SMALL_REGION_HEAP_MIB) {
+            if (coreCount > 1 && heapMib > MIN_SMALL_REGION_HEAP_MIB && heapMib <= MAX_SMALL_REGION_HEAP_MIB) {
                 options.add("-XX:G1HeapRegionSize=4m");
             }
         }
         boolean hasDefaultCollector = overrides.stream().noneMatch(MachineShare::selectsCollector);
-        if (hasDefaultCollector && processorCount > 1) {
+        if (hasDefaultCollector && coreCount > 1) {
             options.addAll(G1_OPTIONS);
             if (processorCount >= MIN_PRE_TOUCH_CORE_COUNT && processorCount < MIN_SHORT_PAUSE_CORE_COUNT) {
                 options.addAll(LONGER_PAUSE_OPTIONS);
@@ -180,11 +180,11 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
                 }
             }
         }
-        if (processorCount == 1) {
+        if (coreCount <= 1) {
             ONE_CORE_OPTIONS.stream()
                     .filter(option -> hasDefaultCollector || !selectsCollector(option))
                     .forEach(options::add);
-            if (coreCount >= 1 && hasDefaultHeap && hasDefaultCollector) {
+            if (coreCount == 1 && hasDefaultHeap && hasDefaultCollector) {
                 options.addAll(WHOLE_CORE_OPTIONS);
             }
         } else {

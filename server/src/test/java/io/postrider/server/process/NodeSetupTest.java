@@ -40,7 +40,7 @@ class NodeSetupTest {
                 .doesNotContain("-XX:+UseG1GC");
         assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of("-XX:+UseG1GC")))
                 .doesNotContain("-XX:+UseSerialGC");
-        assertThat(new MachineShare(2, 8L << 30).createJvmOptions(List.of()))
+        assertThat(new MachineShare(4.0 / 3, 8L << 30).createJvmOptions(List.of()))
                 .contains("-Xmx3072m", "-XX:+UseG1GC")
                 .doesNotContain("-XX:TieredStopAtLevel=1");
         assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC")))
