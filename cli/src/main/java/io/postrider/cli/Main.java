@@ -81,7 +81,8 @@ public final class Main {
 
     private static CommandLine createCommandLine(List<Class<?>> commandTypes) {
         CommandLine commandLine = new CommandLine(new Main());
-        commandTypes.forEach(commandLine::addSubcommand);
+        // Only the constructor applies a model transformer.
+        commandTypes.forEach(type -> commandLine.addSubcommand(new CommandLine(type)));
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
