@@ -10,6 +10,7 @@ import io.postrider.cli.io.Output;
 import io.postrider.cli.io.TextFiles;
 import io.postrider.cli.module.ModuleFileSystem;
 import io.postrider.cli.module.ModuleLoader;
+import io.postrider.cli.value.ScriptCodec;
 import io.postrider.client.PostriderClient;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ public final class ControlRuntime implements AutoCloseable {
                 .allowIO(IOAccess.newBuilder()
                         .fileSystem(new ModuleFileSystem(modules))
                         .build())
+                .allowHostAccess(ScriptCodec.HOST_ACCESS)
                 .allowExperimentalOptions(true)
                 .option("engine.WarnInterpreterOnly", "false")
                 .option("js.performance", "true")

@@ -1,180 +1,139 @@
 package io.postrider.cli.value;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.value.ObjectShape;
+import io.postrider.protocol.value.ShapeCache;
+import io.postrider.protocol.value.TypedArray;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.ValueTag;
-import io.postrider.protocol.value.ValueType;
 import io.postrider.protocol.value.Values;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.Value;
-import org.graalvm.polyglot.proxy.ProxyArray;
 
-/** Decodes values through one {@code JSON.parse}, which unlike the handlers' decoder is not interpreted. */
+/** Decodes the common types in Java. The console interprets JavaScript, so the handlers' decoder is slow there. */
 final class PolyglotDecoder {
-    /** From this length, an array of numbers is faster as a buffer than as text. */
-    private static final int MIN_PACKED_LENGTH = 64;
-
+    private final ValueReader reader = new ValueReader();
+    private final ShapeCache<ShapeFunction> factories = new ShapeCache<>(256, ShapeFunction::new);
     private final ScriptCodec codec;
-    private final ValueReader reader;
-    private final StringBuilder text = new StringBuilder("[[");
-    /** JSON arrays of a type and a path, for the parts that JSON cannot hold. */
-    private final List<String> conversions = new ArrayList<>();
+    private final Context context;
+    private final Value nullValue;
+    private final Value undefined;
+    private final Value globalObject;
+    private final Value objectType;
+    private final Value arrayType;
+    private final Value dateType;
+    private final Value setType;
+    private final Value mapType;
 
-    private final List<Object> attachments = new ArrayList<>();
-    private final List<Object> path = new ArrayList<>(List.of(0));
-
-    PolyglotDecoder(ScriptCodec codec, ValueReader reader) {
+    PolyglotDecoder(ScriptCodec codec, Context context) {
         this.codec = codec;
-        this.reader = reader;
+        this.context = context;
+        nullValue = context.eval("js", "null");
+        globalObject = context.eval("js", "globalThis");
+        undefined = globalObject.getMember("undefined");
+        objectType = globalObject.getMember("Object");
+        arrayType = globalObject.getMember("Array");
+        dateType = globalObject.getMember("Date");
+        setType = globalObject.getMember("Set");
+        mapType = globalObject.getMember("Map");
     }
 
-    /** Returns a JavaScript array of the decoded values. It may be called once. */
-    Value decodeAll(Value conversion, List<Slice> values) {
-        for (int index = 0; index < values.size(); index++) {
-            int textLength = text.append(index == 0 ? "" : ",").length();
-            int conversionCount = conversions.size();
-            path.add(index);
-            try {
-                reader.reset(values.get(index));
-                printValue(1);
-                reader.requireEnd();
-            } catch (MalformedDataException _) {
-                // The value has references, which need the positions of all its objects.
-                text.setLength(textLength);
-                conversions.subList(conversionCount, conversions.size()).clear();
-                path.subList(2, path.size()).clear();
-                printAttachment("value", codec.decodeInJavaScript(values.get(index)));
-            }
-            path.removeLast();
+    /** Returns a {@link Value}, or a Java number, string or boolean. */
+    Object decode(Slice value) {
+        try {
+            reader.reset(value);
+            Object result = readValue(1);
+            reader.requireEnd();
+            return result;
+        } catch (MalformedDataException _) {
+            // The value has holes or references, which need the positions of all its objects, or it is invalid.
+            return codec.decodeInJavaScript(value);
         }
-        return conversion.invokeMember(
-                "parseValue",
-                text.append("],").append(conversions).append(']').toString(),
-                ProxyArray.fromList(attachments));
     }
 
-    private void printValue(int depth) {
+    Value createArray(Object[] elements) {
+        // The constructor takes a single number for a length.
+        return elements.length == 1 ? arrayType.invokeMember("of", elements) : arrayType.execute(elements);
+    }
+
+    private Object readValue(int depth) {
         int tag = reader.peekTag();
         int start = reader.getPosition();
-        switch (tag >= ValueTag.SMALL_INTEGER ? ValueTag.INT32 : tag) {
-            case ValueTag.INT32 -> text.append(reader.readInt());
-            case ValueTag.FLOAT64, ValueTag.DATE -> {
-                double number = tag == ValueTag.DATE ? reader.readDate() : reader.readDouble();
-                if (tag == ValueTag.FLOAT64 && Double.isFinite(number)) {
-                    text.append(number);
-                } else {
-                    appendString(text, Double.toString(number));
-                    addConversion(tag == ValueTag.DATE ? "Date" : "Number");
-                }
-            }
-            case ValueTag.LATIN1, ValueTag.UTF16 -> appendString(text, reader.readString());
-            case ValueTag.FALSE, ValueTag.TRUE -> text.append(reader.readBoolean());
-            case ValueTag.NULL -> {
+        return switch (tag >= ValueTag.SMALL_INTEGER ? ValueTag.INT32 : tag) {
+            case ValueTag.INT32 -> reader.readInt();
+            case ValueTag.FLOAT64 -> reader.readDouble();
+            case ValueTag.LATIN1, ValueTag.UTF16 -> reader.readString();
+            case ValueTag.FALSE, ValueTag.TRUE -> reader.readBoolean();
+            case ValueTag.NULL, ValueTag.UNDEFINED -> {
                 reader.skipValue();
-                text.append("null");
+                yield tag == ValueTag.NULL ? nullValue : undefined;
             }
-            case ValueTag.BYTES -> printAttachment("Uint8Array", codec.createBuffer(reader.readBytes()));
-            case ValueTag.OBJECT -> printObject(depth);
-            case ValueTag.ARRAY -> printArray(depth);
-            case ValueTag.SET -> {
-                printElements(reader.beginSet(), depth, () -> printValue(depth + 1));
-                addConversion("Set");
+            case ValueTag.DATE -> dateType.newInstance(reader.readDate());
+            case ValueTag.BYTES, ValueTag.TYPED_ARRAY -> {
+                Object array = Objects.requireNonNull(reader.readValue());
+                yield createTypedArray(
+                        array instanceof byte[] bytes
+                                ? new TypedArray(TypedArray.Type.UINT8, bytes)
+                                : (TypedArray) array);
             }
-            case ValueTag.MAP -> {
-                printElements(reader.beginMap(), depth, () -> printElements(2, depth, () -> printValue(depth + 1)));
-                addConversion("Map");
+            case ValueTag.OBJECT -> {
+                ShapeFunction factory = reader.beginObject(factories);
+                yield createObject(factory, readElements(factory.shape.getKeyCount(), depth));
             }
-            case ValueTag.HOLE -> throw new MalformedDataException("JSON has no sparse arrays");
+            case ValueTag.ARRAY -> createArray(readElements(reader.beginArray(), depth));
+            case ValueTag.SET -> setType.newInstance(createArray(readElements(reader.beginSet(), depth)));
+            case ValueTag.MAP -> createMap(readElements(2 * reader.beginMap(), depth));
+            case ValueTag.HOLE -> throw new MalformedDataException("arguments cannot have holes");
             default -> {
                 reader.skipValue();
-                printAttachment(
-                        "value",
-                        codec.decodeInJavaScript(new Slice(reader.getArray(), start, reader.getPosition() - start)));
+                yield codec.decodeInJavaScript(new Slice(reader.getArray(), start, reader.getPosition() - start));
             }
-        }
+        };
     }
 
-    private void printObject(int depth) {
+    private Object[] readElements(int count, int depth) {
         Values.checkDepth(depth, Values.MAX_DEPTH);
-        ObjectShape shape = reader.beginObject();
-        int conversionCount = conversions.size();
-        text.append('{');
-        for (int index = 0; index < shape.getKeyCount(); index++) {
-            appendString(text.append(index == 0 ? "" : ","), shape.getKey(index));
-            text.append(':');
-            path.add(shape.getKey(index));
-            printValue(depth + 1);
-            path.removeLast();
-        }
-        text.append('}');
-        if (conversions.size() > conversionCount
-                && IntStream.range(0, shape.getKeyCount())
-                                .mapToObj(shape::getKey)
-                                .distinct()
-                                .count()
-                        < shape.getKeyCount()) {
-            throw new MalformedDataException("a path through a repeated key is ambiguous");
-        }
-    }
-
-    private void printArray(int depth) {
-        int count = reader.beginArray();
-        if (count < MIN_PACKED_LENGTH || !hasOnlyNumbers(count)) {
-            printElements(count, depth, () -> printValue(depth + 1));
-            return;
-        }
-        ByteWriter numbers = new ByteWriter();
+        Object[] elements = new Object[count];
         for (int index = 0; index < count; index++) {
-            numbers.writeDouble(reader.readDouble());
+            elements[index] = readValue(depth + 1);
         }
-        printAttachment("numbers", codec.createBuffer(numbers.toByteArray()));
+        return elements;
     }
 
-    private boolean hasOnlyNumbers(int count) {
-        ValueReader probe = new ValueReader()
-                .reset(reader.getArray(), reader.getPosition(), reader.getArray().length - reader.getPosition());
-        int index = 0;
-        for (; index < count && probe.peekType() == ValueType.NUMBER; index++) {
-            probe.skipValue();
+    private Value createTypedArray(TypedArray array) {
+        Value buffer = codec.createBuffer(array.content());
+        return array.type() == TypedArray.Type.ARRAY_BUFFER
+                ? buffer
+                : globalObject.getMember(array.type().className).newInstance(buffer);
+    }
+
+    private Value createMap(Object[] keysAndValues) {
+        Value map = mapType.newInstance();
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            map.putHashEntry(keysAndValues[index], keysAndValues[index + 1]);
         }
-        return index == count;
+        return map;
     }
 
-    private void printElements(int count, int depth, Runnable printElement) {
-        Values.checkDepth(depth, Values.MAX_DEPTH);
-        text.append('[');
-        for (int index = 0; index < count; index++) {
-            text.append(index == 0 ? "" : ",");
-            path.add(index);
-            printElement.run();
-            path.removeLast();
+    private Value createObject(ShapeFunction factory, Object[] values) {
+        Value function = factory.findFunction();
+        if (function != null) {
+            return function.execute(values);
         }
-        text.append(']');
-    }
-
-    private void printAttachment(String type, Value attachment) {
-        text.append(attachments.size());
-        attachments.add(attachment);
-        addConversion(type);
-    }
-
-    private void addConversion(String type) {
-        StringBuilder conversion = new StringBuilder("[");
-        appendString(conversion, type);
-        for (Object key : path) {
-            appendString(conversion.append(','), key.toString());
+        if (factory.shape.indexOf("__proto__") >= 0) {
+            throw new MalformedDataException("the key __proto__ would set the prototype");
         }
-        conversions.add(conversion.append(']').toString());
+        factory.countUse(this::compileFactory);
+        Value object = objectType.execute();
+        for (int index = 0; index < values.length; index++) {
+            object.putMember(factory.shape.getKey(index), values[index]);
+        }
+        return object;
     }
 
-    private static void appendString(StringBuilder output, String value) {
-        JsonStringEncoder.getInstance().quoteAsString(value, output.append('"'));
-        output.append('"');
+    private Value compileFactory(ShapeFunction factory) {
+        return context.eval(
+                "js", "(" + factory.formatKeys("value%s,") + ") => ({" + factory.formatKeys("%2$s: value%1$s,") + "})");
     }
 }

@@ -4,16 +4,20 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.ObjectShape;
+import io.postrider.protocol.value.TypedArray;
 import io.postrider.protocol.value.ValueTag;
 import io.postrider.protocol.value.ValueType;
 import io.postrider.protocol.value.ValueWriter;
 import io.postrider.protocol.value.Values;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.Value;
+import org.graalvm.polyglot.proxy.ProxyExecutable;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the common types in Java. The console interprets JavaScript, so the handlers' encoder is slow there. */
 final class PolyglotEncoder {
@@ -21,24 +25,51 @@ final class PolyglotEncoder {
     private final Context context;
     private final Value conversion;
     private final Value getPrototype;
-    private final Map<Value, ValueType> typesByPrototype;
+    private final Value objectType;
+    private final Value listValues;
+    private final Value applyFunction;
+    private final Value collectArguments;
+    private final Map<Value, Object> typesByPrototype = new HashMap<>();
     private final Value undefined;
     private final Limits limits;
     private final Function<Value, byte[]> encodeRareValue;
+    /** For each depth, the reader for the keys of the last plain object. */
+    private final @Nullable ShapeFunction[] lastReaders = new ShapeFunction[Values.MAX_DEPTH + 2];
+
+    private Value[] collectedArguments = {};
 
     PolyglotEncoder(Context context, Value conversion, Limits limits, Function<Value, byte[]> encodeRareValue) {
         this.context = context;
         this.conversion = conversion;
         this.limits = limits;
         this.encodeRareValue = encodeRareValue;
-        getPrototype = context.eval("js", "Object.getPrototypeOf");
-        undefined = context.eval("js", "undefined");
-        typesByPrototype = Map.of(
-                context.eval("js", "Object.prototype"), ValueType.OBJECT,
-                context.eval("js", "Array.prototype"), ValueType.ARRAY,
-                context.eval("js", "Uint8Array.prototype"), ValueType.BYTES,
-                context.eval("js", "Set.prototype"), ValueType.SET,
-                context.eval("js", "Map.prototype"), ValueType.MAP);
+        collectArguments = context.asValue((ProxyExecutable) arguments -> {
+            collectedArguments = arguments;
+            return true;
+        });
+        Value globalObject = context.eval("js", "globalThis");
+        objectType = globalObject.getMember("Object");
+        getPrototype = objectType.getMember("getPrototypeOf");
+        listValues = objectType.getMember("values");
+        applyFunction = globalObject.getMember("Reflect").getMember("apply");
+        undefined = globalObject.getMember("undefined");
+        Function<String, Value> findPrototype =
+                name -> globalObject.getMember(name).getMember("prototype");
+        Map.of(
+                        "Object",
+                        ValueType.OBJECT,
+                        "Array",
+                        ValueType.ARRAY,
+                        "Set",
+                        ValueType.SET,
+                        "Map",
+                        ValueType.MAP,
+                        "Date",
+                        ValueType.DATE)
+                .forEach((name, type) -> typesByPrototype.put(findPrototype.apply(name), type));
+        for (TypedArray.Type type : TypedArray.Type.values()) {
+            typesByPrototype.put(findPrototype.apply(type.className), type);
+        }
     }
 
     /** Throws a {@link RuntimeException} without details for a value that is invalid, cyclic or above a limit. */
@@ -58,7 +89,9 @@ final class PolyglotEncoder {
     }
 
     private void writeValue(Value value, int depth) {
-        if (value.isNumber() && !isBigInt(value)) {
+        if (value.hasMembers()) {
+            writeObject(value, depth + 1);
+        } else if (value.isNumber() && !isBigInt(value)) {
             writer.writeDouble(value.asDouble());
         } else if (value.isString()) {
             String text = value.asString();
@@ -73,34 +106,39 @@ final class PolyglotEncoder {
         }
     }
 
-    private static boolean isBigInt(Value number) {
+    /** The meta object is slow, and a fraction or a value that equals an int32 does not need it. */
+    private boolean isBigInt(Value number) {
         return number.fitsInBigInteger()
+                && !(number.fitsInInt() && number.equals(context.asValue(number.asInt())))
                 && number.getMetaObject().getMetaSimpleName().equals("bigint");
     }
 
     private void writeObject(Value object, int depth) {
+        ShapeFunction reader = lastReaders[depth];
+        Value function = reader == null ? null : reader.findFunction();
+        if (reader != null && function != null && function.execute(object).asBoolean()) {
+            writeProperties(reader.shape, collectedArguments, depth);
+            return;
+        }
         switch (typesByPrototype.get(getPrototype.execute(object))) {
-            case OBJECT -> {
-                String[] keys = object.getMemberKeys().toArray(new String[0]);
-                checkLimits(depth, keys.length);
-                writer.beginObject(ObjectShape.of(keys));
-                for (String key : keys) {
-                    writeValue(Objects.requireNonNullElse(object.getMember(key), undefined), depth);
-                }
-            }
-            case ARRAY -> {
+            case ValueType.OBJECT ->
+                writeProperties(readShape(object, depth), listElements(listValues.execute(object)), depth);
+            case ValueType.ARRAY -> {
                 writer.beginArray((int) object.getArraySize());
                 writeElements(object, depth);
             }
-            case BYTES -> {
-                checkLimits(depth - 1, object.getArraySize());
-                writer.writeBytes(ScriptCodec.copyBytes(object));
+            case ValueType.DATE ->
+                writer.writeDate(object.invokeMember("getTime").asDouble());
+            case TypedArray.Type type -> {
+                checkLimits(depth - 1, object.getMember("byteLength").asLong());
+                byte[] content = ScriptCodec.copyBytes(object);
+                writer.writeValue(type == TypedArray.Type.UINT8 ? content : new TypedArray(type, content));
             }
-            case SET -> {
+            case ValueType.SET -> {
                 writer.beginSet(object.getMember("size").asInt());
                 writeElements(conversion.invokeMember("listElements", object), depth);
             }
-            case MAP -> {
+            case ValueType.MAP -> {
                 writer.beginMap(object.getMember("size").asInt());
                 writeElements(conversion.invokeMember("listElements", object), depth);
             }
@@ -113,11 +151,52 @@ final class PolyglotEncoder {
         }
     }
 
+    private ObjectShape readShape(Value object, int depth) {
+        String[] keys = object.getMemberKeys().toArray(new String[0]);
+        ShapeFunction reader = lastReaders[depth];
+        if (reader == null || !hasKeys(reader.shape, keys)) {
+            reader = new ShapeFunction(ObjectShape.of(keys));
+            lastReaders[depth] = reader;
+        }
+        reader.countUse(this::compileReader);
+        return reader.shape;
+    }
+
+    private static boolean hasKeys(ObjectShape shape, String[] keys) {
+        return shape.getKeyCount() == keys.length
+                && IntStream.range(0, keys.length).allMatch(index -> keys[index].equals(shape.getKey(index)));
+    }
+
+    /** The function collects the values of a plain object with the keys of {@code reader}, or returns false. */
+    private Value compileReader(ShapeFunction reader) {
+        String source = """
+        (collect, { getPrototypeOf, keys: listKeys, prototype }) => (object) => {
+          if (getPrototypeOf(object) !== prototype) return false;
+          const keys = listKeys(object);
+          return keys.length === %s && %s collect(%s);
+        }""".formatted(
+                        reader.shape.getKeyCount(),
+                        reader.formatKeys("keys[%s] === %s &&"),
+                        reader.formatKeys("object[%2$s],"));
+        return context.eval("js", source).execute(collectArguments, objectType);
+    }
+
+    private void writeProperties(ObjectShape shape, Value[] values, int depth) {
+        if (values.length != shape.getKeyCount()) {
+            throw new IllegalStateException("a getter deleted a property");
+        }
+        checkLimits(depth, values.length);
+        writer.beginObject(shape);
+        for (Value value : values) {
+            writeValue(value, depth);
+        }
+    }
+
     private void writeElements(Value array, int depth) {
-        long length = array.getArraySize();
-        checkLimits(depth, length);
-        for (long index = 0; index < length; index++) {
-            Value element = array.getArrayElement(index);
+        checkLimits(depth, array.getArraySize());
+        Value[] elements = listElements(array);
+        for (int index = 0; index < elements.length; index++) {
+            Value element = elements[index];
             if (element.isNull()
                     && !conversion.invokeMember("hasElement", array, index).asBoolean()) {
                 writer.getOutput().writeByte(ValueTag.HOLE);
@@ -125,6 +204,12 @@ final class PolyglotEncoder {
                 writeValue(element, depth);
             }
         }
+    }
+
+    /** Passing the elements as arguments takes half the time of reading each one. */
+    private Value[] listElements(Value array) {
+        applyFunction.executeVoid(collectArguments, undefined, array);
+        return collectedArguments;
     }
 
     private void checkLimits(int depth, long additionalBytes) {

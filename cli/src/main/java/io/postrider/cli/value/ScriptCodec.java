@@ -1,15 +1,14 @@
 package io.postrider.cli.value;
 
 import io.postrider.cli.io.TextFiles;
-import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.value.ValueReader;
 import io.postrider.script.worker.LimitExceededException;
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.graalvm.polyglot.Context;
+import org.graalvm.polyglot.HostAccess;
 import org.graalvm.polyglot.PolyglotException;
 import org.graalvm.polyglot.Source;
 import org.graalvm.polyglot.Value;
@@ -20,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  * that {@link PolyglotEncoder} and {@link PolyglotDecoder} do not.
  */
 public final class ScriptCodec {
+    /** What the context must allow. */
+    public static final HostAccess HOST_ACCESS =
+            HostAccess.newBuilder(HostAccess.EXPLICIT).allowBufferAccess(true).build();
+
     private final Context context;
     private final Limits limits;
     private final Value conversion;
     private final PolyglotEncoder encoder;
-    private final ValueReader reader = new ValueReader();
+    private final PolyglotDecoder decoder;
     private @Nullable Value handlerCodec;
 
     public ScriptCodec(Context context, Limits limits) {
@@ -32,6 +35,7 @@ public final class ScriptCodec {
         this.limits = limits;
         conversion = context.eval(Source.newBuilder("js", TextFiles.readResource("value/conversion.js"), "<postrider>")
                 .buildLiteral());
+        decoder = new PolyglotDecoder(this, context);
         encoder = new PolyglotEncoder(context, conversion, limits, value -> encodeInJavaScript("value", value));
     }
 
@@ -58,30 +62,28 @@ public final class ScriptCodec {
 
     /** Returns a JavaScript array of the decoded values. */
     public Value decodeAll(List<Slice> values) {
-        return new PolyglotDecoder(this, reader).decodeAll(conversion, values);
+        context.enter();
+        try {
+            return decoder.createArray(values.stream().map(decoder::decode).toArray());
+        } finally {
+            context.leave();
+        }
     }
 
-    static byte[] copyBytes(Value uint8Array) {
-        byte[] bytes = new byte[(int) uint8Array.getArraySize()];
+    /** Returns the content of a typed array, a {@code DataView} or an {@code ArrayBuffer}. */
+    static byte[] copyBytes(Value array) {
+        byte[] bytes = new byte[array.getMember("byteLength").asInt()];
         if (bytes.length > 0) {
-            uint8Array
-                    .getMember("buffer")
-                    .readBuffer(uint8Array.getMember("byteOffset").asLong(), bytes, 0, bytes.length);
+            boolean isView = array.hasMember("buffer");
+            (isView ? array.getMember("buffer") : array)
+                    .readBuffer(isView ? array.getMember("byteOffset").asLong() : 0, bytes, 0, bytes.length);
         }
         return bytes;
     }
 
-    /** Returns an {@code ArrayBuffer}. The polyglot API has no bulk write. */
+    /** Returns an {@code ArrayBuffer}. */
     Value createBuffer(byte[] bytes) {
-        Value buffer = conversion.invokeMember("createBuffer", bytes.length);
-        int offset = 0;
-        for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
-            buffer.writeBufferLong(ByteOrder.LITTLE_ENDIAN, offset, LittleEndian.getLong(bytes, offset));
-        }
-        for (; offset < bytes.length; offset++) {
-            buffer.writeBufferByte(offset, bytes[offset]);
-        }
-        return buffer;
+        return conversion.invokeMember("createBuffer", ByteBuffer.wrap(bytes));
     }
 
     Value decodeInJavaScript(Slice value) {

@@ -116,6 +116,12 @@ class ScriptCodecTest {
                 "[Uint8Array.of(1, 2, 3).subarray(1), Float64Array.of(0.5), new RangeError('text'), new Date(NaN)]",
                 "new Map([[[1], [new Map([[new Set(), new Date(1)]])]]])",
                 "((list) => (list.push({ list }), list))([])",
+                "[[7], [], new Set([3]), 2n ** 40n, 2 ** 40, new Map([[0.5, -0], [NaN, 1], [1n, 2], [null, 3]])]",
+                "[Int16Array.of(1, 2).subarray(1), new ArrayBuffer(3), new DataView(new ArrayBuffer(4), 1), new Float32Array()]",
+                "Array.from({ length: 300 }, (_, index) => ({ '\"\\\\\\n\\u2028\\ud800}': index, 1: 2, '': 3, toString: 4 }))",
+                "Array.from({ length: 300 }, () => ({ ['__proto__']: {} }))",
+                "Array(1e6).fill(1)",
+                "[{ b: 1, a: 2 }, { a: 1 }, { a: 1, b: 2, c: 3 }, { __proto__: null, a: 1, b: 2 }].flatMap((other) => [...Array(300).fill({ a: 1n, b: 2 }), other])",
             })
     void resultsEqualThoseOfTheHandlerCodec(String expression) {
         Value value = evaluate(expression);

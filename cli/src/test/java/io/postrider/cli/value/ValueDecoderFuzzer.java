@@ -23,6 +23,7 @@ public final class ValueDecoderFuzzer {
             .allowIO(IOAccess.newBuilder()
                     .fileSystem(new ModuleFileSystem(new ModuleLoader()))
                     .build())
+            .allowHostAccess(ScriptCodec.HOST_ACCESS)
             .option("engine.WarnInterpreterOnly", "false")
             .build();
     static final ScriptCodec CODEC = new ScriptCodec(CONTEXT, Limits.DEFAULT);

@@ -30,7 +30,7 @@ public record TypedArray(Type type, byte[] content) {
         BIG_INT64("BigInt64Array", 8),
         BIG_UINT64("BigUint64Array", 8);
 
-        final String className;
+        public final String className;
         final int elementBytes;
 
         Type(String className, int elementBytes) {
