@@ -36,8 +36,10 @@ public final class Placement {
         for (ShardUsage usage : destinations) {
             minCpuPercent = Math.min(minCpuPercent, usage.getCpuPercent());
         }
+        // A difference matters more when there is less headroom.
+        int toleratedPercent = (99 - minCpuPercent) * ShardUsage.CPU_PERCENT_PER_MOVE / 100;
         ShardUsage destination = takeNextDestination();
-        while (destination.getCpuPercent() - minCpuPercent >= ShardUsage.CPU_PERCENT_PER_MOVE) {
+        while (destination.getCpuPercent() - minCpuPercent > toleratedPercent) {
             destination = takeNextDestination();
         }
         destination.recordMove();

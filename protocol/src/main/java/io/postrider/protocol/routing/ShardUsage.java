@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** What one caller has assigned to a data shard, and its estimate of the CPU load of the leader's machine. */
 final class ShardUsage {
-    /** The load that a moved mailbox is assumed to add. Smaller differences between machines are ignored. */
+    /** The load that a moved mailbox is assumed to add. Smaller differences between idle machines are ignored. */
     static final int CPU_PERCENT_PER_MOVE = 10;
 
     private static final long MAX_SAMPLE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 /** Measures how busy all programs keep the CPUs on which this process may run. Thread-safe. */
 final class CpuLoad {
     private static final long MIN_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SMOOTHING_NS = TimeUnit.SECONDS.toNanos(8);
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
 
@@ -21,7 +22,8 @@ final class CpuLoad {
     private final Set<String> cpuNames = new HashSet<>();
     private long sampledAtNs;
     private long idleNs;
-    private int busyPercent;
+    private double busyPercent;
+    private long averagedNs;
 
     CpuLoad(Path procDirectory, LongSupplier clock) {
         statFile = procDirectory.resolve("stat");
@@ -42,16 +44,18 @@ final class CpuLoad {
         idleNs = readMeanIdleNs();
     }
 
-    /** Returns the load since the previous measurement, which it reuses for 500 ms. It is 0 without {@code /proc}. */
+    /** Returns the mean load of the last seconds, which it reuses for 500 ms. It is 0 without {@code /proc}. */
     synchronized int measureBusyPercent() {
         long windowNs = clock.getAsLong() - sampledAtNs;
         if (windowNs >= MIN_WINDOW_NS) {
             long previousIdleNs = idleNs;
             idleNs = readMeanIdleNs();
             sampledAtNs += windowNs;
-            busyPercent = idleNs == 0 ? 0 : Math.clamp(100 - 100 * (idleNs - previousIdleNs) / windowNs, 0, 100);
+            int sample = idleNs == 0 ? 0 : Math.clamp(100 - 100 * (idleNs - previousIdleNs) / windowNs, 0, 100);
+ averagedNs = Math.min(averagedNs, SMOOTHING_NS) + windowNs;
+ busyPercent += (sample - busyPercent) * windowNs / averagedNs;
         }
-        return busyPercent;
+        return (int) Math.round(busyPercent);
     }
 
     /** The kernel measures the idle and iowait times, whereas it only samples the busy ones. */

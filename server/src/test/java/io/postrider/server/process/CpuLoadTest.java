@@ -26,6 +26,10 @@ class CpuLoadTest {
         nowMs = 1499;
         assertThat(load.measureBusyPercent()).isEqualTo(75);
         nowMs = 1500;
+        assertThat(load.measureBusyPercent()).isEqualTo(83);
+        for (nowMs = 2000; nowMs < 40_000; nowMs += 2000) {
+            load.measureBusyPercent();
+        }
         assertThat(load.measureBusyPercent()).isEqualTo(100);
     }
 
