@@ -165,7 +165,7 @@ final class HandoffQueue {
                 }
             }
         }
-        loop.schedule(batchClock.takeStreamDelayNs(), TimeUnit.NANOSECONDS, this::pollSegments);
+        batchClock.scheduleTask(batchClock.takeStreamDelayNs(), this::pollSegments);
     }
 
     private static final class Segment {

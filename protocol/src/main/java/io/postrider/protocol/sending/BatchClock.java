@@ -1,6 +1,7 @@
 package io.postrider.protocol.sending;
 
 import io.postrider.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The times at which the streams of one event loop send their batches.
@@ -11,8 +12,14 @@ import io.postrider.protocol.runtime.EventLoop;
  */
 public final class BatchClock {
     private static final long MIN_INTERVAL_NS = 1L << 19;
-    private static final long MAX_INTERVAL_NS = 1L << 24;
+    static final long MAX_INTERVAL_NS = 1L << 24;
     private static final int CLIENT_ROUND_TRIP_COUNT = 4;
+    private static final int LATENESS_SMOOTHING_COUNT = 64;
+    private static final long MAX_SATURATED_INTERVAL_NS = 1L << 26;
+    private static final int SCHEDULING_DELAYS_PER_INTERVAL = 8;
+
+    /** The timers of an idle process can be this late. */
+    private static final long TOLERATED_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** While a client passes messages of its producer threads to their channels, how long the oldest has waited. */
     public long handoffWaitNs;
@@ -20,6 +27,7 @@ public final class BatchClock {
     private final EventLoop loop;
     private final int roundTripCount;
     private final long phaseNs;
+    private long meanLatenessNs;
     private long shortestIntervalNs = Long.MAX_VALUE;
 
     /** A node's outputs have been batched as messages already, so its intervals are shorter. */
@@ -34,6 +42,25 @@ public final class BatchClock {
         long intervalNs = shortestIntervalNs == Long.MAX_VALUE ? MIN_INTERVAL_NS : shortestIntervalNs;
         shortestIntervalNs = Long.MAX_VALUE;
         return getDelayNs(loop.getNanoTime(), intervalNs);
+    }
+
+    /** Runs {@code task} after {@code delayNs}, and measures how late it starts. */
+    public void scheduleTask(long delayNs, Runnable task) {
+        long dueNs = loop.getNanoTime() + delayNs;
+        loop.schedule(delayNs, TimeUnit.NANOSECONDS, () -> {
+            long latenessNs = Math.min(loop.getNanoTime() - dueNs, MAX_SATURATED_INTERVAL_NS / 2);
+            meanLatenessNs += (latenessNs - meanLatenessNs) / LATENESS_SMOOTHING_COUNT;
+            task.run();
+        });
+    }
+
+    void scheduleAfterLongestInterval(Runnable task) {
+        scheduleTask(getDelayNs(loop.getNanoTime(), MAX_INTERVAL_NS), task);
+    }
+
+    /** Returns how long this loop has recently waited for a core, on average. */
+    long getSchedulingDelayNs() {
+        return Math.max(0, meanLatenessNs - TOLERATED_LATENESS_NS);
     }
 
     /** Returns when the batch follows that a stream with a response time of {@code roundTripNs} sent at {@code sentAtNs}. */
@@ -51,7 +78,9 @@ public final class BatchClock {
     }
 
     private long getIntervalNs(long roundTripNs) {
-        return Long.highestOneBit(Math.clamp(roundTripCount * roundTripNs, MIN_INTERVAL_NS, MAX_INTERVAL_NS));
+        return Long.highestOneBit(Math.max(
+                Math.clamp(roundTripCount * roundTripNs, MIN_INTERVAL_NS, MAX_INTERVAL_NS),
+                Math.min(SCHEDULING_DELAYS_PER_INTERVAL * getSchedulingDelayNs(), MAX_SATURATED_INTERVAL_NS)));
     }
 
     private long getDelayNs(long fromNs, long intervalNs) {

@@ -34,6 +34,7 @@ public final class SendContext {
     public @Nullable NodeInfo gateway;
 
     public final BatchClock batchClock;
+    final SmallBatchLimiter smallBatches;
     final EventLoop loop;
     final ShardCaller shards;
     final Locator locator;
@@ -55,6 +56,7 @@ public final class SendContext {
             boolean isClient) {
         this.loop = loop;
         batchClock = new BatchClock(loop, isClient);
+        smallBatches = new SmallBatchLimiter(loop, batchClock);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

@@ -36,6 +36,7 @@ final class ShardSender {
 
     private final SendContext context;
     private final int shardId;
+    private final Runnable admissionCallback = this::onAdmitted;
     private ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
     private final Map<AppendBatch, Integer> bytesByBatch = new LinkedHashMap<>();
     /** An estimate, since a queued channel may have moved or failed. */
@@ -44,6 +45,7 @@ final class ShardSender {
     private int fullBatchBytes = FULL_BATCH_BYTES;
     private List<Integer> connectingShardIds = List.of();
     private int bytesInFlight;
+    private int readyMessageCount;
     private int lastMessageCount;
     private long lastBatchAtNs;
     /** When a batch last left no message behind. */
@@ -57,6 +59,7 @@ final class ShardSender {
     private long firstReadyAtNs;
     private long minRoundTripNs;
     private boolean urgent;
+    private boolean awaitsAdmission;
     private boolean flushScheduled;
     private @Nullable Cancellable timer;
     private long timerDeadlineNs;
@@ -77,7 +80,8 @@ final class ShardSender {
 
     void addReadyBytes(int byteCount) {
         readyBytes += byteCount;
-        if (readyBytes >= fullBatchBytes) {
+        readyMessageCount++;
+        if ((awaitsAdmission && !isBatchSmall()) || readyBytes >= fullBatchBytes) {
             scheduleFlush();
         }
     }
@@ -126,7 +130,7 @@ final class ShardSender {
     private void sendDueBatches() {
         long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, minRoundTripNs);
         boolean isEarly = isStream() && context.loop.getNanoTime() - dueNs < 0;
-        boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT;
+        boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT && tryAdmitBatch();
         while (!readyChannels.isEmpty()
                 && bytesInFlight < MAX_BYTES_IN_FLIGHT
                 && (isDue || urgent || readyBytes >= fullBatchBytes)) {
@@ -134,6 +138,26 @@ final class ShardSender {
         }
         if (isEarly && !readyChannels.isEmpty()) {
             startTimer(dueNs + TIMER_DELAY_NS);
+        }
+    }
+
+    private boolean tryAdmitBatch() {
+        awaitsAdmission = !readyChannels.isEmpty()
+                && !urgent
+                && isBatchSmall()
+                && !context.smallBatches.tryAdmitBatch(admissionCallback);
+        return !awaitsAdmission;
+    }
+
+    private boolean isBatchSmall() {
+        return readyMessageCount < SmallBatchLimiter.MIN_UNLIMITED_MESSAGE_COUNT && readyBytes < INITIAL_BATCH_BYTES;
+    }
+
+    private void onAdmitted() {
+        if (awaitsAdmission) {
+            // Exempts the batch until it has left.
+            readyMessageCount = SmallBatchLimiter.MIN_UNLIMITED_MESSAGE_COUNT;
+            scheduleFlush();
         }
     }
 
@@ -190,6 +214,7 @@ final class ShardSender {
         if (readyChannels.isEmpty()) {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
+            readyMessageCount = 0;
         }
         readyBytes = readyChannels.isEmpty() ? 0 : Math.max(0, readyBytes - writer.getSize());
         if (messageCount == 0) {

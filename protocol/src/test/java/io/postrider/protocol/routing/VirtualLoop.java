@@ -15,12 +15,15 @@ public final class VirtualLoop implements EventLoop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueAtNs).thenComparingLong(Task::id));
     private final RandomGenerator random;
+    /** Added to each nonzero delay, as on a saturated core. */
+    public long timerLatenessNs;
+
     private long nowNs;
     private long nextId;
 
     private record Task(long dueAtNs, long id, Runnable action) {}
 
-    VirtualLoop(long seed) {
+    public VirtualLoop(long seed) {
         random = new SplittableRandom(seed);
     }
 
@@ -75,7 +78,7 @@ public final class VirtualLoop implements EventLoop {
 
     @Override
     public Cancellable schedule(long delay, TimeUnit unit, Runnable action) {
-        Task task = new Task(nowNs + unit.toNanos(delay), nextId++, action);
+        Task task = new Task(nowNs + unit.toNanos(delay) + (delay > 0 ? timerLatenessNs : 0), nextId++, action);
         tasks.add(task);
         return () -> tasks.remove(task);
     }

@@ -52,8 +52,8 @@ final class CpuLoad {
             idleNs = readMeanIdleNs();
             sampledAtNs += windowNs;
             int sample = idleNs == 0 ? 0 : Math.clamp(100 - 100 * (idleNs - previousIdleNs) / windowNs, 0, 100);
- averagedNs = Math.min(averagedNs, SMOOTHING_NS) + windowNs;
- busyPercent += (sample - busyPercent) * windowNs / averagedNs;
+            averagedNs = Math.min(averagedNs, SMOOTHING_NS) + windowNs;
+            busyPercent += (sample - busyPercent) * windowNs / averagedNs;
         }
         return (int) Math.round(busyPercent);
     }
