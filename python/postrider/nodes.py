@@ -29,7 +29,7 @@ class NodeRotation:
         if not self._has_responded:
             self._uses_seed = not self._uses_seed
         self._has_responded = False
-        if self._uses_seed or urls.issubset(self.seed_urls):
+        if (self._uses_seed and self.seed_urls != [self.url]) or urls.issubset(self.seed_urls):
             self._seed_index += 1
             self.url = self.seed_urls[self._seed_index % len(self.seed_urls)]
         else:

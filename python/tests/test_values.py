@@ -13,6 +13,7 @@ from importlib.util import find_spec
 from typing import Any
 
 from postrider import Client, JsDate, JsMap, JsSet, JsValue, connect
+from postrider.nodes import NodeRotation
 from postrider.values import decode_value, encode_value
 
 SAMPLE_VALUES: list[Any] = [
@@ -62,6 +63,12 @@ class ValuesTest(unittest.TestCase):
             with tempfile.NamedTemporaryFile("w") as file:
                 print(content, end="", file=file, flush=True)
                 self.assertRaisesRegex(ValueError, f"{file.name} is invalid.*{expected}", connect, file.name)
+
+    def test_only_seed_is_not_retried_before_a_discovered_node(self) -> None:
+        nodes = NodeRotation(["http://127.0.0.1:1"])
+        nodes.record_response("127.0.0.1:1,127.0.0.1:2")
+        nodes.select_next()
+        self.assertEqual(nodes.url, "http://127.0.0.1:2")
 
     def test_token_is_never_sent_unencrypted_off_loopback(self) -> None:
         self.assertRaisesRegex(ValueError, "https://", Client, ["http://node.invalid:7400"], "token")
