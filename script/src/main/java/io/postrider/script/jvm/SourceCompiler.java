@@ -1,8 +1,8 @@
 package io.postrider.script.jvm;
 
 import io.postrider.protocol.handler.HandlerGroup;
+import io.postrider.script.resource.ClassArchive;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -62,12 +62,7 @@ final class SourceCompiler {
 
     private static String findProtocolPath() {
         try {
-            return new File(HandlerGroup.class
-                            .getProtectionDomain()
-                            .getCodeSource()
-                            .getLocation()
-                            .toURI())
-                    .getPath();
+            return ClassArchive.locateClasses(HandlerGroup.class).toString();
         } catch (URISyntaxException exception) {
             throw new IllegalStateException("cannot locate the protocol module", exception);
         }

@@ -124,7 +124,7 @@ final class WorkerProcess {
         command.addAll(ClassArchive.WORKER.listJvmOptions());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), WorkerMain.class.getName()));
         // The build puts the library beside this module's classes or jar.
-        Path libraryDirectory = locateClasses(WorkerMain.class).resolveSibling("native");
+        Path libraryDirectory = ClassArchive.locateClasses(WorkerMain.class).resolveSibling("native");
         command.addAll(new WorkerOptions(
                         socket,
                         libraryDirectory,
@@ -158,9 +158,5 @@ final class WorkerProcess {
         } catch (IOException exception) {
             LOGGER.warn("Cannot list the temporary directory: {}", exception.toString());
         }
-    }
-
-    private static Path locateClasses(Class<?> type) throws URISyntaxException {
-        return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
     }
 }
