@@ -10,8 +10,36 @@ one survivor.
 
 At 1,000,000 messages/s on a dedicated 32-core machine, the worst output latency exceeded the outage in acknowledgements by
 only 50 to 300 ms. Briefcases load when their first message arrives, so neither loading nor repeated runs needed a change.
-A freeze costs the election timeout, 1.2 to 1.5 s. It was not shortened, because collections of 160 ms occur at this load
-and of 540 ms beside allocating handlers.
+A freeze cost the election timeout, 1.2 to 1.5 s.
+
+## Silent failures in 500 ms
+
+A packet costs about 0.3 ms of CPU on a small machine, and collections there pause a node for 70 ms and more.
+
+| Option | Result |
+|---|---|
+| Heartbeats every 100 ms | Six times the idle packets; rejected without a run |
+| A follower probes whenever a stream of entries stops | Two more packets per entry on a quiet shard, and no help for an idle one; rejected without a run |
+| A follower probes when a caller pings it | Chosen. Callers already ping followers when the leader is silent, so a working shard pays nothing. |
+
+The caller waits twice its recent response time, 100 to 250 ms, and then at least 40 ms for a ping to the leader. The follower
+waits three recent round trips, at least 200 ms. A pause must therefore last 340 ms to cause a failover. Without callers, the
+election timeout applies as before.
+
+One `bench failover` run each, on six cores of a busy host. The runs before had 60,000 messages/s and those after 20,000.
+
+| Fault | Acknowledgements resume before, ms | After |
+|---|---|---|
+| Freeze | 1,514 | 366, 375; 395 at 60,000 |
+| Isolation from the other nodes | 2,526 | 393, 406 |
+| Kill | 81 | 54 to 122; 107 to 129 at 60,000; up to 574 on overloaded cores |
+
+- **Isolation first gained nothing** (2,594 ms): the leader still answered its clients' pings. It now confirms its leadership
+  first if no follower responds.
+- **Outputs then still took 2,434 ms.** The first guess was directory reads, which did have the fault. The cause was that the leader's empty polls
+  kept a subscriber from ever seeing silence. With redirects from an isolated leader they took 506 ms.
+- **A kill did not get measurably faster.** The election takes 8 ms in the simulator, but ends 30 to 100 ms after a real SIGKILL. The
+  suspect, not confirmed, is that Linux frees a process's memory before it closes its sockets.
 
 ## Spreading the shards
 

@@ -56,3 +56,12 @@ so there is no separate request that could arrive late.
   watermark spares process restarts. On three real processes, with one killed and another restarted without its watermark,
   the command revived all 12 shards in 8.7 s, and all 30 mailboxes had every message.
 - A disk rolled back to a time when its replica was the only member has nobody to ask, and starts a second history.
+
+## When repair starts
+
+The wait above lasts until the lost member is replaced, which started after 30 s. It now starts after 5 s of silence, counted
+from a lost leader's last append. In the simulator a second machine can then lose power 8 s after the first (`RepairTest`).
+
+- Copying early and promoting late would spare a restarting node its replacement, but a learner is no part of a quorum, and a
+  rebooted voter would still wait for the lost member.
+- A process replaces nobody in its first 30 s, so machines that start at different times cause no more replacements than before.

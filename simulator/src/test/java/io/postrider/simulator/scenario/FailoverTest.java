@@ -7,9 +7,13 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.server.node.NodeSettings;
+import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +122,35 @@ class FailoverTest {
                         response::complete);
 
         assertThat(scenario.cluster.await(response)).isInstanceOf(Response.NotLeader.class);
+    }
+
+    @Test
+    void returningLeaderRepeatsFewRuns() {
+        for (int index = 0; index < 30; index++) {
+            scenario.createMailbox("busy/" + index, machine, "check");
+        }
+        for (int index = 0; index < 30; index++) {
+            scenario.startTraffic(scenario.openStream("busy/" + index), 10_000);
+        }
+        machine.kill();
+        scenario.scheduler.runFor(500);
+        Set<String> handledMessages = new HashSet<>();
+        List<String> repeatedMessages = new ArrayList<>();
+        scenario.cluster.getHandlers().addRunListener(run -> {
+            Invocation invocation = run.getInvocation();
+            if (invocation.message() != null
+                    && !handledMessages.add(
+                            invocation.mailbox() + "@" + invocation.message().offset())) {
+                repeatedMessages.add(invocation.mailbox());
+            }
+        });
+
+        machine.start();
+        scenario.waitUntilSettled();
+        scenario.scheduler.runFor(200);
+
+        assertThat(handledMessages.size()).isGreaterThan(3000);
+        assertThat(repeatedMessages.size()).as("at most the messages of 200 ms").isLessThan(600);
     }
 
     @Test

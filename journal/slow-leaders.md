@@ -1,0 +1,38 @@
+# Slow and flapping leaders
+
+## Problem
+
+A commit needs the leader's own fsync ([restart-rule.md](restart-rule.md)), so a leader with a slow disk, processor or network set
+the latency for as long as its fault lasted. A node that kept failing got its shards back after every failure.
+
+## Design
+
+| Question | Choice | Rejected without a run |
+|---|---|---|
+| What is measured? | At random moments, the wait for the loop and the log, and the age of each follower's oldest unacknowledged entry | Latency per entry, which undercounts stalls; samples at ticks, which fall into step with a CPU quota |
+| Distant or delayed? | Subtract the lowest round trip seen, which rises by 1 ms per 10 s | Site labels, which say nothing about a link |
+| Would another leader be faster? | Each follower reports its own delay plus a ping to the other. The gain must be fourfold. | Trying it, which would move every shard when all links or disks slow down |
+| When does leadership return? | After a failure, at once. After a resignation or a second failure, after 4 s without a fault, doubling to 64 s. | A fixed wait, which delays every restart |
+
+## Results
+
+p99 of outputs from the fault's fifth second, in ms. One `bench failover` run each on a busy host, at 60,000 messages/s before and
+20,000 after.
+
+| Fault | Before | After | Baseline of the run after |
+|---|---|---|---|
+| 2 s fsync | 6,955 | 24 | 18 |
+| Frozen for 150 of every 200 ms | 166 | 40 | 21 |
+| Frozen for 1 of every 4 s | 882 | 21 | 19 |
+| 100 ms of network delay | Not run | 25 | 33 |
+| 640 KiB/s per link | 7,197 | 41; **3,627 at 60,000** | 18 |
+
+On a congested link the leader's query waits behind its entries, so it resigns late. Runs on 30 to 60 loaded one-core
+machines without injected faults had up to nine resignations each, at delays of 40 to 1,094 ms.
+
+## Failures
+
+- The successor returned leadership within 0.2 to 0.4 s, before it had any sample of the slow node. Hence the wait after a resignation.
+- Idle shards have no entries to measure, and oscillated. The slow node now refuses an offer by its own delay.
+- A flapping follower raised the leader's figure for its own delay, and was then judged against that.
+- With a window of twelve ticks, checked at every third, a starved node resigned after 6.3 s (p99 193 ms), because its ticks stretch too.
