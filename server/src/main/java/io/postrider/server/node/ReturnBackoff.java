@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 final class ReturnBackoff {
     private static final int INITIAL_DELAY_MS = 4000;
     private static final int MAX_FAILURE_COUNT = 6;
+    /** A saturated machine seems fit as soon as it stops leading, and each return to it delays outputs for seconds. */
+    private static final int SLOW_LEADER_FAILURE_COUNT = 5;
 
     /** Each such period as the leader cancels one failure. */
     private static final int STABLE_PERIOD_MS = 60_000;
@@ -43,7 +45,7 @@ final class ReturnBackoff {
             boolean wasSlow = slowLeaderAge != null && slowLeaderAge.getElapsedMs() < RESIGNATION_TIMEOUT_MS;
             failureCount = Math.clamp(
                     failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS,
-                    wasSlow ? 2 : 1,
+                    wasSlow ? SLOW_LEADER_FAILURE_COUNT : 1,
                     MAX_FAILURE_COUNT);
         }
         isPreferredLeading = leaderId == preferredId;
