@@ -25,6 +25,7 @@ public final class ScriptBridge {
     /** Equal code stays one object, so that a call with params for each mailbox holds it once. */
     private final RecentCache<CodeKey, GroupCode> codes = new RecentCache<>(64);
 
+    private final RecentCache<List<Object>, GroupCode> codesByIdentity = new RecentCache<>(64);
     private @Nullable DefinitionCompiler compiler;
 
     private record CodeKey(String source, String origin, String className, int handlerMask) {}
@@ -80,8 +81,12 @@ public final class ScriptBridge {
         if (stub.language() == GroupCode.Language.JAVA_JAR) {
             return stub;
         }
-        String[] texts = sources.getArrayElement(Long.parseLong(new String(stub.content(), StandardCharsets.UTF_8)))
-                .as(String[].class);
+        Value texts = sources.getArrayElement(Long.parseLong(new String(stub.content(), StandardCharsets.UTF_8)));
+        return codesByIdentity.get(
+                List.of(texts, stub.className(), stub.handlerMask()), () -> internCode(stub, texts.as(String[].class)));
+    }
+
+    private GroupCode internCode(GroupCode stub, String[] texts) {
         CodeKey key = new CodeKey(texts[0], texts[1], stub.className(), stub.handlerMask());
         return codes.get(
                 key,

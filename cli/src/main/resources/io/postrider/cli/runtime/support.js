@@ -21,14 +21,24 @@
   createGroup: (name, source, handlerMask, origin) =>
     Object.freeze(Object.defineProperty({ name, source, handlerMask }, 'origin', { value: origin })),
 
+  // The host recognizes each array by identity, and so reads a group's text once.
+  textsByGroup: new WeakMap(),
+
   // Replaces the source text of each group by an index, so that it is not encoded once per mailbox.
   extractSources(groups) {
     const sources = [];
+    const { textsByGroup } = this;
     function replaceSources(entry, depth) {
       if (Array.isArray(entry) && depth < 2) return entry.map((element) => replaceSources(element, depth + 1));
       if (entry?.group !== undefined && depth < 2) return { ...entry, group: replaceSources(entry.group, 2) };
       if (typeof entry?.source !== 'string') return entry;
-      return { ...entry, source: String(sources.push([entry.source, String(entry.origin ?? '')]) - 1) };
+      const origin = String(entry.origin ?? '');
+      let texts = textsByGroup.get(entry);
+      if (texts?.[0] !== entry.source || texts[1] !== origin) {
+        texts = [entry.source, origin];
+        textsByGroup.set(entry, texts);
+      }
+      return { ...entry, source: String(sources.push(texts) - 1) };
     }
     return { entries: replaceSources(groups, 0), sources };
   },
