@@ -44,3 +44,16 @@ its mailboxes after its script had exited, and survived the restart and the rest
 Repair is timed in [rebalancing.md](rebalancing.md), and tokens in [owners-and-tokens.md](owners-and-tokens.md).
 
 The summary for 2,000 nodes and the page for 600 machines were tested with generated reports, not with such clusters.
+
+## Cost on the message path
+
+`bench campaign` with 20,000 mailboxes at 200,000 messages/s, with three nodes and the generator on six cores, interleaved with the parent commit.
+Messages per CPU second of the nodes:
+
+| Warm-up and window | Before | After |
+|---|---|---|
+| 14 s and 8 s | 57,295; 56,714; 60,739 | 53,121; 54,206 |
+| 24 s and 10 s | 80,786; 75,015 | 78,143 |
+
+The first row is 8% worse, and the second shows no difference. The last run of each series exceeded its time on the cores. The gap of 1.5 us per
+message is far more than a counter costs, so it may be recompilation after the first window closes; that was not checked. The result is inconclusive.
