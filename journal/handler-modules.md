@@ -50,13 +50,39 @@ its own methods and tests for `Promise`.
 ## The console's codec
 
 The console interprets JavaScript, so reusing the handlers' codec failed: 39 us to encode five fields, and 119 ms for 50,000 numbers.
-Common types now cross the polyglot API in Java, and come back through one `JSON.parse`. A JavaScript helper that packed number arrays
+Common types then crossed the polyglot API in Java, and came back through one `JSON.parse`. A JavaScript helper that packed number arrays
 was a wrong guess: it sent 41 to 58 traces/s.
 
-The public API remains slower than the internal one. Messages/s of a script, in three alternating runs at a load average near 100:
+That was slower than the internal API. Messages/s of a script, in three alternating runs at a load average near 100:
 
 | Body | Send, 0.4.0 | Send | Poll, 0.4.0 | Poll |
 |---|---|---|---|---|
 | Five fields | 147,000-342,000 | 75,000-138,000 | 167,000-448,000 | 85,000-158,000 |
 | 50,000 numbers | 149-546 | 70-116 | 236-337 | 62-83 |
 | 400 kB of bytes | 354-689 | 301-442 | 775-1,333 | 102-224 |
+
+Each call of the polyglot API costs 0.1 us in a loop of its own, but about 0.5 us inside a script. The second version makes fewer calls:
+
+| Change | Before | After |
+|---|---|---|
+| Fill a buffer with `set` from a `ByteBuffer`, instead of `slice` | 106 ns per 8 bytes | 1.9 |
+| Read an array as the arguments of a host function | 113 ns per element | 55 |
+| Create an array from arguments, instead of from a `Float64Array` | 44 ns per element, plus the buffer | 26 |
+| Create objects with a generated literal, instead of JSON text | 264-323 polls/s of 2,000 rows | 560-576 |
+| Read objects with a generated function | 90-187 sends/s of 2,000 rows | 113-230 |
+
+A JavaScript function that flattens a body into a typed array took 3.3 us for five fields and 114 ns per number, which is no gain.
+It halved the time only for arrays of objects, and was dropped. `new Float64Array(array)` takes 244 ns per element.
+
+Three runs of each version in a row, at a load average near 85:
+
+| Body | Send, 0.4.0 | Send | Poll, 0.4.0 | Poll |
+|---|---|---|---|---|
+| Five fields | 122,000-290,000 | 131,000-162,000 | 178,000-464,000 | 219,000-295,000 |
+| A `Date` and a number | 174,000-216,000 | 126,000-191,000 | 332,000-388,000 | 236,000-321,000 |
+| 50,000 numbers | 162-299 | 145-201 | 254-484 | 165-272 |
+| 400 kB of bytes | 192-601 | 313-390 | 410-769 | 284-460 |
+| 2,000 rows of three fields | 610-885 | 139-230 | 395-777 | 579-636 |
+
+On a quieter machine, five fields were still sent and polled at about half the rate of 0.4.0. `getBriefcases` of 20,000 mailboxes takes
+212-288 ms (0.4.0: 274-378), and an empty script 2.9-3.2 s of CPU time (3.2-3.5).
