@@ -32,6 +32,20 @@ Commit `6c70584` is the first whose `campaign` has the lab's timers, relocations
 [lab-campaign.md](lab-campaign.md). It still has the JavaScript engine and the batching of release 0.4.0. Gains on that load are measured against it, and
 `campaign --baseline` gives the earlier load for comparisons with the tag.
 
+Three runs on one 32-core machine with three nodes and the devices, all exact and sustained. Times are p50 / p99 in milliseconds.
+
+```sh
+postrider bench campaign --warm-up-seconds 25 --duration-seconds 30 --json
+```
+
+| Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Latency | 167 / 1,255 | 140 / 614 | 108 / 393 |
+| While moving | 250 / 1,044 | 203 / 872 | 139 / 446 |
+| Latency in the first 25 s | 630 / 2,531 | 283 / 1,925 | 182 / 1,717 |
+| p99 while moving in the first 25 s | 2,714 | 2,314 | 1,840 |
+| Server cores | 19.3 | 19.3 | 19.1 |
+
 One run on 30 one-core machines with two nodes each, and devices on 12 of them:
 
 ```sh
@@ -39,7 +53,7 @@ postrider bench campaign --cluster operator.json --remote-devices --machines 30 
     --rate 110000 --mailboxes 6000 --moves-per-minute 150 --duration-seconds 60 --seed 1097280352 --json
 ```
 
-It was exact and **not sustained**: the cluster handled 78,663 of 110,000 messages/s. Times are p50 / p99 in milliseconds.
+It was exact and **not sustained**: the cluster handled 78,663 of 110,000 messages/s.
 
 | Period | Acknowledgement | Latency | While moving |
 |---|---|---|---|

@@ -1,0 +1,61 @@
+# Open problems
+
+[Performance](../docs/performance.md) and [scaling](../docs/scaling.md) state each speed target as met or missed. This page has the rest.
+
+## Wrong verdicts and silent effects
+
+- **Missed alarms.** Messages carry no send time. A silence that lies inside an outage is not seen. Nor is one that ends while timers wait, if the
+  device uses HTTP or a relay, or the mailbox has several senders, a new owner, or has sent in the last two minutes.
+- **False alarms** remain possible behind more than 2,048 upstream mailboxes (16 while a shard needs over 4,000 queries/s), on channels beyond a
+  mailbox's newest 1,024, behind an HTTP load balancer, above 16,384 recent redirects per shard, after upstream delays of over 30 s, and after an
+  isolation of under 100 ms that loses the device's frames (1 of 70 seeds). The random watchdog test keeps clients' links intact.
+- A named property of a typed array above 256 bytes is lost on reload, as are non-enumerable properties of arrays, Maps and Sets, and attributes
+  of array elements. Another value that cannot be stored fails only if a commit sees it.
+- State in a package's private variables, in Java library objects, or from a clock in an initializer is not detected.
+- A call by name that lost its answer can apply to a deleted mailbox and again to its successor.
+- Divergence is detected in logs, not in state, and not before the leader's stored log.
+- After a forced recovery, following `logs` can skip lines, and handlers' offsets differ from subscribers'.
+
+## Handlers
+
+- With 3,000 looping or allocating mailboxes, the others had a p99 of 101 and 169 ms; the target is 100. A built-in that aborts V8 stalls
+  the node's other groups for about 0.4 s. On saturated cores, finding and repairing a loop took 13 to 25 s.
+- `replaceGroup` repairs looping groups only with `immediate`. A full outbox pauses all groups of its mailbox.
+- With 1% dead letters, a cold mailbox handles 28,000 to 69,000 messages/s; the target is 50,000.
+- A watchdog adds 2 to 4% of CPU. Its bound of 10% on latency is not shown. A repeating timer costs a commit per expiration.
+- Each commit compares a large typed array in full (7 to 9 ms per 10 MB), and replicates a changed string whole.
+- Shared objects nested deeper than 256 run and move, but clients cannot decode them.
+- Variables of an enclosing function are refused in handlers. Only x86-64 Linux is supported.
+
+## Failures
+
+- A restart takes 4.3 to 6.6 s with two nodes per core, and 12 to 22 s with seven.
+- A follower with a hung disk is reported but not replaced. A leader behind a congested link resigns late.
+- Only calls to shard leaders are relayed around a lost link. Replication, a node's calls to the catalog and `status` are not.
+- A shard without callers fails over after 1.2 to 1.8 s. An idle subscriber notices a frozen leader up to 2 s late.
+- A shard that restarts with no free byte has no leader, and sends end with `TIMEOUT`.
+- Two copies of a node that a service manager restarts keep displacing each other. That is safe, but the node is unusable.
+- At 20% packet loss and 20,000 messages/s, outputs waited 18 s. Early retransmission needs Linux 6.15 and BBR.
+- An idle client is stranded if all nodes are replaced within one topology poll.
+- One shape (seed 1705984805, four one-core machines) handled 227,000 messages/s when offered 256,000, but 34,000 to 163,000 at 512,000. One run, on a busy host.
+
+## Access
+
+- Devices with one token name can act as each other, and any device can fence a sender name of the operator or the shared token.
+- A node that is cut off from the catalog accepts a revoked token; `revokeTokens` then fails. A catalog rollback loses revocations.
+- A sender name stays in a mailbox until its deletion.
+
+## Operation
+
+- Only dead letters with a message can be replayed.
+- A catalog failover resets the rebalancer's cooldowns. Headroom ignores a mailbox's rate, and nothing moves a mailbox that becomes hot where it is.
+- `status` does not show which nodes are secondary. `prepare` is missing from `--help`. `logs` and `tail` take no globs.
+- After tombstones are merged, a transitive wait may also cover other mailboxes with the same name prefix.
+
+## Not yet checked
+
+- The independent check has not run on separate machines with this code, and the new libraries and decoders have had no audit or fuzzing.
+- `protocol` and `server.node` have dependency cycles, and `core.shard` is not split by job.
+- Replay, `setParams`, rebalancing and the new controller hooks are not in the random simulation. `regression-seeds.txt` no longer replays the original events.
+- Kafka Streams, 20 fresh shapes, the WAN, an idle cluster and an hour of churn have not been measured with this code.
+- The status summary at 2,000 nodes and the dashboard at 600 machines were tested with generated reports.
