@@ -19,6 +19,27 @@ of the move before, and 5 to 8 s after. Start-up there outlasts the warm-up, whi
 
 [restart-time.md](restart-time.md) has later work on start-up and replay.
 
+## Latency at the return
+
+A returning leader had to start a worker, and repeat up to 2 s of uncommitted runs, before its first output. The old leader now
+commits them during its last 0.5 s (`CommitTimer`), and the new one starts its worker when it gets the offer (`StandbyEngine`).
+With V8 the warm-up fell from 3 s to 0.5 s.
+
+Three kills per row, with three nodes on three cores of a busy host, 10,000 mailboxes and 60,000 messages/s. The rows did not alternate.
+
+| Variant | Highest latency after the return, ms | From the start to the end of a move, s |
+|---|---|---|
+| Neither | 956, 365, 335 | 5.9, 7.4, 5.5 |
+| Early commits | 265, 308, 285 | 4.8, 8.3, 6.4 |
+| Early commits and an early worker | 168, 174, 288 | 4.6, 6.7, 6.8 |
+
+At 20,000 messages/s the two made no clear difference: 202 to 250 ms without and 165 to 251 ms with, and moves took 4.4 to 5.2 s.
+Release 0.4.0 had 1,269 ms and 9.9 s in one run at 60,000 messages/s, on six cores shared with the devices. Most of the remaining time is the
+cold JVM's replay and catch-up.
+
+Not measured alone: a transfer now sends the successor's deferred entries at once, and a one-core node runs its move warm-up
+when it has caught up instead of just after it starts to lead.
+
 ## Rejected
 
 - Skipping the warm-up whenever a move waits. With thousands of moves a minute one always does, and a cold JVM would get
