@@ -19,3 +19,9 @@ was not measured alone.
 
 A single move used to scan all shards and to ping up to 32, including those with only a follower in the site. The scan takes 0.6 ms with C1
 at 2,000 nodes, and now runs once per target and topology version. The move pings at most four primary nodes, and others only if none of those leads.
+
+## Smoothing
+
+In a traced run on 30 machines, 8 of 25 hops of the hot mailbox still ended on a machine with devices, and those had the highest latencies, 0.6 to 0.9 s.
+The load is now a mean over about 8 s, and the tolerance a tenth of the best machine's headroom. The cost is that a new load takes seconds to show.
+Three later runs had 8 of 90, 7 of 90, 4 of 90 such hops. The gain in latency was not measured alone.

@@ -45,3 +45,10 @@ when it has caught up instead of just after it starts to lead.
 - Skipping the warm-up whenever a move waits. With thousands of moves a minute one always does, and a cold JVM would get
   the full load.
 - Moving to the shard while another node leads it. The call would return, and `onArrival` run, outside the target.
+
+## A saturated machine
+
+A machine that resigns because its core is saturated seems fit as soon as it has stopped leading. It got the shard back after 4 to 8 s, had to load
+all groups and repeat their uncommitted runs, and resigned again. Outputs were 2 to 7 s late around each return. A busy shard now waits 32 s;
+[sender-fan-out.md](sender-fan-out.md) has the runs. The first version applied that to idle shards too. One node of 60 resigns during
+start-up, so forming a cluster took 35 to 39 s instead of 5 to 13.

@@ -60,6 +60,9 @@ parentheses the mean duration of an entry, in milliseconds. The runs of a row we
 With both changes there were 5 to 28% fewer entries, 4 to 14% more handler batches and later acknowledgements. CPU time differed by -7 to +4%.
 Other load on the disk and cores varied more than the variants, so these runs cannot rule out a loss either.
 
+On groups of 30 one-core machines with the load of [batch-once.md](batch-once.md), commit 68c5bdb gave 32 / 159, and two other groups without
+prediction 38 / 120 and 38 / 246. Those are single runs of 35 s after 25 s. Prediction saved 22% of the fsyncs and 3 points of CPU on machines without devices.
+
 ## Failures and wrong guesses
 
 - We expected the wait to lose on a fast network, because it delays acknowledgements and senders pace by those. Overlap alone gained less: with

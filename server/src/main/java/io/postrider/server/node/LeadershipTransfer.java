@@ -99,7 +99,7 @@ final class LeadershipTransfer {
             isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
                     > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
             warmUpMs = Math.max(
-                    backoff.getDelayMs(),
+                    isBusy ? backoff.getBusyShardDelayMs() : backoff.getDelayMs(),
                     isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0);
         }
         // The first offer makes the node compile the handlers during the warm-up.

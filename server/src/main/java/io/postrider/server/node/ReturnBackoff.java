@@ -8,7 +8,7 @@ final class ReturnBackoff {
     private static final int INITIAL_DELAY_MS = 4000;
     private static final int MAX_FAILURE_COUNT = 6;
     /** A saturated machine seems fit as soon as it stops leading, and each return to it delays outputs for seconds. */
-    private static final int SLOW_LEADER_FAILURE_COUNT = 5;
+    private static final int SATURATION_DELAY_MS = 32_000;
 
     /** Each such period as the leader cancels one failure. */
     private static final int STABLE_PERIOD_MS = 60_000;
@@ -22,6 +22,7 @@ final class ReturnBackoff {
     private long preferredId;
     private long failureCount;
     private boolean isPreferredLeading;
+    private boolean wasSlow;
 
     ReturnBackoff(EventLoop loop) {
         this.loop = loop;
@@ -37,18 +38,24 @@ final class ReturnBackoff {
         if (preferredId != currentPreferredId) {
             preferredId = currentPreferredId;
             failureCount = 0;
+            wasSlow = false;
             isPreferredLeading = false;
         }
         if (leaderId == preferredId && !isPreferredLeading) {
             leadershipAge.restart();
         } else if (leaderId != preferredId && isPreferredLeading) {
-            boolean wasSlow = slowLeaderAge != null && slowLeaderAge.getElapsedMs() < RESIGNATION_TIMEOUT_MS;
+            wasSlow = slowLeaderAge != null && slowLeaderAge.getElapsedMs() < RESIGNATION_TIMEOUT_MS;
             failureCount = Math.clamp(
                     failureCount + 1 - leadershipAge.getElapsedMs() / STABLE_PERIOD_MS,
-                    wasSlow ? SLOW_LEADER_FAILURE_COUNT : 1,
+                    wasSlow ? 2 : 1,
                     MAX_FAILURE_COUNT);
         }
         isPreferredLeading = leaderId == preferredId;
+    }
+
+    /** Returns the delay for a shard whose load may be why the preferred node was slow. */
+    long getBusyShardDelayMs() {
+        return Math.max(getDelayMs(), wasSlow ? SATURATION_DELAY_MS : 0);
     }
 
     /** Returns how long the preferred node must follow without a fault before it leads again. */
