@@ -2,49 +2,96 @@ package io.postrider.cli.command;
 
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
+import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.client.MailboxLog;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.LogLine;
-import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code postrider logs}. */
-@Command(name = "logs", description = "Print a mailbox's retained ctx.log lines, then new ones as they commit.")
-public final class LogsCommand implements Runnable {
+@Command(name = "logs", description = "Print the retained ctx.log lines, then new ones as they commit.")
+public final class LogsCommand implements Callable<Integer> {
     private static final long POLL_TIMEOUT_MS = 10_000;
 
     @Mixin
     private final ClusterConnection connection = new ClusterConnection();
 
-    @Parameters(paramLabel = "MAILBOX", description = "The mailbox name.")
+    @Parameters(paramLabel = "MAILBOX", description = "A mailbox name, or a glob in quotes.")
     private String mailbox = "";
 
     @Option(names = "--no-follow", description = "Exit after the retained lines.")
     private boolean exitsAtEnd;
 
     @Override
-    public void run() {
+    public Integer call() throws InterruptedException {
         try (connection) {
-            PrintWriter out = connection.getOutput().out();
-            long lastId = 0;
-            do {
-                for (LogLine line : connection
-                        .getClient()
-                        .readLog(mailbox, lastId, exitsAtEnd ? 0 : POLL_TIMEOUT_MS)
-                        .join()) {
-                    if (line.id() > lastId + 1) {
-                        connection
-                                .getOutput()
-                                .err()
-                                .println((line.id() - lastId - 1) + " earlier lines are no longer retained");
-                    }
-                    out.println(Instant.ofEpochMilli(line.timeMs()) + " "
-                            + Output.escapeControlCharacters("[" + line.group() + "] " + line.text()));
-                    lastId = line.id();
-                }
-            } while (!exitsAtEnd && !out.checkError());
+            if (Selector.isGlob(mailbox)) {
+                followGlob(connection.getClient(), connection.getOutput());
+            } else {
+                followMailbox(connection.getClient(), connection.getOutput());
+            }
         }
+        return 0;
+    }
+
+    private void followMailbox(ClusterClient client, Output output) {
+        long lastId = 0;
+        do {
+            for (LogLine line : client.readLog(mailbox, lastId, exitsAtEnd ? 0 : POLL_TIMEOUT_MS)
+                    .join()) {
+                reportMissedLines(output, line.id() - lastId - 1);
+                output.out().println(formatLine("", line));
+                lastId = line.id();
+            }
+        } while (!exitsAtEnd && !output.out().checkError());
+    }
+
+    private void followGlob(ClusterClient client, Output output) throws InterruptedException {
+        GlobScans.requireMatch(client, mailbox);
+        Map<Long, Long> lastIds = new HashMap<>();
+        while (true) {
+            long startedAtNs = System.nanoTime();
+            List<MailboxLog> logs = client.readLogs(mailbox, lastIds).join();
+            long pauseNs = GlobScans.computePauseNs(startedAtNs);
+            List<Map.Entry<String, LogLine>> lines = new ArrayList<>();
+            long missedCount = 0;
+            for (MailboxLog log : logs) {
+                missedCount += log.lines().getFirst().id() - lastIds.getOrDefault(log.mailboxId(), 0L) - 1;
+                lastIds.put(log.mailboxId(), log.lines().getLast().id());
+                log.lines().forEach(line -> lines.add(Map.entry(log.mailbox(), line)));
+            }
+            reportMissedLines(output, missedCount);
+            lines.sort(Comparator.comparingLong(entry -> entry.getValue().timeMs()));
+            lines.forEach(entry -> output.out()
+                    .append(formatLine(entry.getKey() + " ", entry.getValue()))
+                    .append('\n'));
+            output.out().flush();
+            if (exitsAtEnd || output.out().checkError()) {
+                return;
+            }
+            TimeUnit.NANOSECONDS.sleep(pauseNs);
+        }
+    }
+
+    private static void reportMissedLines(Output output, long missedCount) {
+        if (missedCount > 0) {
+            output.err().println(missedCount + " earlier lines are no longer retained");
+        }
+    }
+
+    private static String formatLine(String prefix, LogLine line) {
+        return Instant.ofEpochMilli(line.timeMs()) + " "
+                + Output.escapeControlCharacters(prefix + "[" + line.group() + "] " + line.text());
     }
 }

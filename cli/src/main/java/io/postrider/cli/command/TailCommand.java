@@ -1,15 +1,14 @@
 package io.postrider.cli.command;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.postrider.cli.io.ClusterConnection;
-import io.postrider.cli.io.Output;
 import io.postrider.protocol.client.Message;
-import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
 import java.io.PrintWriter;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,14 +16,11 @@ import picocli.CommandLine.Parameters;
 
 /** {@code postrider tail}. */
 @Command(name = "tail", description = "Print messages as JSON Lines as they are accepted, without consuming them.")
-public final class TailCommand implements Runnable {
-    private static final long POLL_TIMEOUT_MS = 10_000;
-    private static final long DELETE_TIMEOUT_MS = 2000;
-
+public final class TailCommand implements Callable<Integer> {
     @Mixin
     private final ClusterConnection connection = new ClusterConnection();
 
-    @Parameters(paramLabel = "MAILBOX", description = "The mailbox name.")
+    @Parameters(paramLabel = "MAILBOX", description = "A mailbox name, or a glob in quotes.")
     private String mailbox = "";
 
     @Option(names = "--bodies", description = "Print only the bodies, in the format that 'send' reads.")
@@ -34,45 +30,44 @@ public final class TailCommand implements Runnable {
     private long maxMessageCount = Long.MAX_VALUE;
 
     @Override
-    public void run() {
+    public Integer call() throws InterruptedException {
         try (connection) {
-            Subscription subscription = connection.getClient().openTail(mailbox).join();
-            // Until it is deleted or expires, the subscription makes the mailbox retain messages.
-            Runnable deleteSubscription = () -> subscription
-                    .delete()
-                    .orTimeout(DELETE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                    .exceptionally(_ -> null)
-                    .join();
-            Thread shutdownHook = new Thread(deleteSubscription);
+            TailSet tails = new TailSet(
+                    connection.getClient(), mailbox, connection.getOutput().err());
+            Thread shutdownHook = new Thread(tails::deleteTails);
             Runtime.getRuntime().addShutdownHook(shutdownHook);
             try {
-                connection
-                        .getOutput()
-                        .err()
-                        .println("Waiting for messages to " + Output.escapeControlCharacters(mailbox));
-                printMessages(subscription, connection.getOutput().out());
+                tails.openTails();
+                printMessages(tails, connection.getOutput().out());
             } finally {
                 Runtime.getRuntime().removeShutdownHook(shutdownHook);
-                deleteSubscription.run();
+                tails.deleteTails();
             }
         }
+        return 0;
     }
 
-    private void printMessages(Subscription subscription, PrintWriter out) {
+    private void printMessages(TailSet tails, PrintWriter out) throws InterruptedException {
         long remainingCount = maxMessageCount;
         while (remainingCount > 0 && !out.checkError()) {
-            List<Message> messages = subscription.poll(POLL_TIMEOUT_MS).join();
-            messages.stream()
+            TailSet.Batch batch = tails.takeBatch();
+            batch.messages().stream()
                     .limit(remainingCount)
-                    .forEach(message -> out.append(formatMessage(message)).append('\n'));
+                    .forEach(message ->
+                            out.append(formatMessage(batch.mailbox(), message)).append('\n'));
             out.flush();
-            remainingCount -= messages.size();
+            remainingCount -= batch.messages().size();
         }
     }
 
-    private String formatMessage(Message message) {
-        return JsonValues.toJson(
-                        printsOnlyBodies ? message.body().bytes() : Trees.encodeTree(Views.describeMessage(message)))
+    private String formatMessage(String name, Message message) {
+        if (printsOnlyBodies) {
+            return JsonValues.toJson(message.body().bytes()).toString();
+        }
+        ObjectNode line = (ObjectNode) JsonValues.toJson(Trees.encodeTree(Views.describeMessage(message)));
+        return (Selector.isGlob(mailbox)
+                        ? line.objectNode().put("mailbox", name).<ObjectNode>setAll(line)
+                        : line)
                 .toString();
     }
 }

@@ -10,6 +10,7 @@ import io.postrider.cli.support.Commands;
 import io.postrider.cli.support.SharedCluster;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LogLine;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -139,6 +140,125 @@ class MailboxCommandsTest {
                 .startsWith("{\"body\":\"é\",\"sender\":\"probe\",\"sequence\":2,")
                 .hasLineCount(1);
         assertThat(readBodies()).containsExactly(1, "é");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tail", "logs"})
+    void globRequiresAMatchAndTheOperatorRole(String command) {
+        assertThat(runCommand(command, "missing/*", cluster.getOption()).requireFailure())
+                .contains("'missing/*' matches no mailbox");
+        assertThat(runCommand(
+                                command,
+                                "in*",
+                                "--cluster=" + cluster.getLocalCluster().getDeviceFile())
+                        .requireFailure())
+                .contains("'in*' requires operator.json");
+    }
+
+    @Test
+    void tailFollowsAGlobThroughMovesDeletionsAndCreations() throws Exception {
+        cluster.runScript("createMailboxes(['rig/1', 'rig/2'], { site: 'site-0' }); sendMessage('rig/1', 'old');")
+                .requireSuccess();
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        CompletableFuture<Integer> tail = CompletableFuture.supplyAsync(
+                () -> runCommand(out, err, "tail", "rig/*", "--count=3", cluster.getOption()),
+                Thread.ofPlatform()::start);
+        Commands.waitForText(err::toString, "Waiting for messages to rig/1 and 1 more");
+        cluster.runScript("""
+                sendMessage('inbox', 'unmatched');
+                sendMessage('rig/1', 1);
+                moveMailbox('rig/1', { site: 'site-1' });
+                sendMessage('rig/1', 2);
+                deleteMailbox('rig/2');
+                createMailbox('rig/2');
+                """).requireSuccess();
+        Commands.waitForText(out::toString, "\"body\":2");
+        Commands.waitForText(err::toString, "rig/2 was deleted\nWaiting for messages to rig/2\n");
+        cluster.getClient().sendMessage("rig/2", 3).join();
+
+        assertThat(tail.join()).isZero();
+        assertThat(out.toString().lines().map(line -> line.substring(0, line.indexOf(",\"sender\""))))
+                .containsExactly(
+                        "{\"mailbox\":\"rig/1\",\"body\":1",
+                        "{\"mailbox\":\"rig/1\",\"body\":2",
+                        "{\"mailbox\":\"rig/2\",\"body\":3");
+    }
+
+    @Test
+    void tailReportsAVetoedMatchAndTooManyMatches() {
+        cluster.runScript("setController({ mailbox: 'inbox' }, { allowSubscribe: () => 'locked' });"
+                        + "createMailboxes(Array.from({ length: " + (TailSet.MAX_MAILBOX_COUNT + 1)
+                        + " }, (_, index) => `rig/${index}`));")
+                .requireSuccess();
+
+        assertThat(runCommand("tail", "in*", cluster.getOption()).requireFailure())
+                .contains("'inbox'", "locked");
+        assertThat(runCommand("tail", "rig/*", cluster.getOption()).requireFailure())
+                .contains("more than " + TailSet.MAX_MAILBOX_COUNT + " mailboxes");
+    }
+
+    @Test
+    void logsFollowsAGlobInTimeOrderAndPrintsEachLineOnce() throws Exception {
+        String definition = "const groups = defineGroup('echo', { onMessage: ({ body }, ctx) => ctx.log(body) });";
+        cluster.runScript(definition + """
+                createMailboxes(['rig/1', 'rig/2', 'rig/silent', 'other'], { groups, site: 'site-0' });
+                for (const [name, body] of [['rig/2', 'a'], ['other', 'x'], ['rig/1', 'b'], ['rig/2', 'c']]) {
+                  sendMessage(name, body);
+                  waitUntilHandled(name);
+                  sleep(5);
+                }
+                """).requireSuccess();
+        String retainedLines =
+                runCommand("logs", "rig/*", "--no-follow", cluster.getOption()).requireSuccess();
+        StringWriter out = new StringWriter();
+        Thread logs = Thread.ofPlatform()
+                .start(() -> runCommand(out, new StringWriter(), "logs", "rig/*", cluster.getOption()));
+        try {
+            Commands.waitForText(out::toString, retainedLines);
+            cluster.runScript("moveMailbox('rig/1', { site: 'site-1' }); sendMessage('rig/1', 'd');")
+                    .requireSuccess();
+            Commands.waitForText(out::toString, "[echo] d");
+            cluster.runScript(definition
+                            + "deleteMailbox('rig/2'); createMailbox('rig/2', { groups }); sendMessage('rig/2', 'e');")
+                    .requireSuccess();
+            Commands.waitForText(out::toString, "[echo] e");
+        } finally {
+            logs.interrupt();
+            logs.join();
+        }
+
+        assertThat(retainedLines).hasLineCount(3);
+        assertThat(out.toString().lines().map(line -> line.substring(line.indexOf(' ') + 1)))
+                .containsExactly(
+                        "rig/2 [echo] a", "rig/1 [echo] b", "rig/2 [echo] c", "rig/1 [echo] d", "rig/2 [echo] e");
+    }
+
+    @Test
+    void logsPrintsMoreLinesThanFitInOneResponse() {
+        cluster.runScript("""
+                const groups = defineGroup('verbose', { onAttach: (ctx) => ctx.log('x'.repeat(16_000)) });
+                const { node } = describeMailbox('inbox');
+                createMailboxes(Array.from({ length: 800 }, (_, index) => `rig/${index}`), { groups, node });
+                waitUntilHandled('rig/*');
+                """).requireSuccess();
+
+        assertThat(runCommand("logs", "rig/*", "--no-follow", cluster.getOption())
+                        .requireSuccess()
+                        .lines()
+                        .count())
+                .isEqualTo(800);
+    }
+
+    @Test
+    void readLogWaitsForALineOrItsTimeout() {
+        CompletableFuture<List<LogLine>> lines = cluster.getClient().readLog("inbox", 0, Long.MAX_VALUE);
+        assertThat(cluster.getClient().readLog("inbox", 0, 300).join()).isEmpty();
+        assertThat(lines).isNotDone();
+        cluster.runScript("attachGroup('inbox', defineGroup('g', { onAttach: (ctx) => ctx.log('attached') }));")
+                .requireSuccess();
+
+        assertThat(lines.join()).extracting(LogLine::text).containsExactly("attached");
     }
 
     @Test

@@ -153,6 +153,12 @@ final class HeldRequest {
                 letters.deadLetters().stream()
                         .mapToLong(Diagnostics::measureDeadLetter)
                         .sum();
+            case OperationResult.LogLines log ->
+                log.lines().stream()
+                        .mapToLong(line -> 2L * Long.BYTES
+                                + line.group().length()
+                                + line.text().length())
+                        .sum();
             default -> 0;
         };
     }

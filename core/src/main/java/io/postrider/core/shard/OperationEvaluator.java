@@ -255,12 +255,12 @@ final class OperationEvaluator {
         return new OperationResult.DeadLetters(List.copyOf(letters.subList(fromIndex, toIndex)));
     }
 
-    private static @Nullable OperationResult readLog(Mailbox mailbox, long afterId) {
+    private static OperationResult readLog(Mailbox mailbox, long afterId) {
         List<LogLine> lines = mailbox.diagnostics == null
                 ? List.of()
                 : mailbox.diagnostics.getLogLines().stream()
                         .filter(line -> line.id() > afterId)
                         .toList();
-        return lines.isEmpty() ? null : new OperationResult.LogLines(lines);
+        return new OperationResult.LogLines(lines);
     }
 }

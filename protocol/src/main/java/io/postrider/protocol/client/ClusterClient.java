@@ -10,7 +10,6 @@ import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
-import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.routing.Router;
@@ -21,6 +20,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +46,7 @@ public class ClusterClient {
     private final SelectionCalls selections;
     private final PlacementCalls placements;
     private final DeadLetterCalls deadLetters;
+    private final LogCalls logs;
 
     public ClusterClient(Router router) {
         this(router, new CallRunner(router.getLoop()), new SessionPool(router.getLoop()), CallOptions.DEFAULT, null);
@@ -64,6 +65,7 @@ public class ClusterClient {
         names = new NameLister(router);
         selections = new SelectionCalls(router, sessions, names);
         placements = new PlacementCalls(router, sessions);
+        logs = new LogCalls(router, sessions);
         deadLetters = sharedDeadLetters == null ? new DeadLetterCalls(selections) : sharedDeadLetters;
     }
 
@@ -326,9 +328,22 @@ public class ClusterClient {
     public final CompletableFuture<List<LogLine>> readLog(String mailbox, long afterId, long waitMs) {
         return runner.runCall("readLog", options, call -> {
             Arguments.checkMailboxName(mailbox, getCachedLimits());
-            Operation operation = new Operation.ReadLog(afterId);
-            call.setStep(router.execute(mailbox, 0, RequestId.NONE, operation, new LogPoll(call, waitMs)));
+            logs.pollLog(call, mailbox, afterId, router.getLoop().getNanoTime(), waitMs);
         });
+    }
+
+    /**
+     * Returns the retained {@code ctx.log} lines of the mailboxes that match {@code glob}, and omits those without any.
+     *
+     * @param afterIds by mailbox id, the id of the last line to skip
+     */
+    public final CompletableFuture<List<MailboxLog>> readLogs(String glob, Map<Long, Long> afterIds) {
+        Map<Long, Long> copy = new HashMap<>(afterIds);
+        return runner.runCall(
+                "readLogs",
+                options,
+                call -> names.listMatches(
+                        call, glob, Integer.MAX_VALUE, matches -> logs.readLogs(call, matches, copy)));
     }
 
     /** Opens the durable cursor {@code name}, which is created if it does not exist. */

@@ -16,7 +16,7 @@ public record Selector(List<String> patterns) {
         return new Selector(names);
     }
 
-    static boolean isGlob(String pattern) {
+    public static boolean isGlob(String pattern) {
         return pattern.indexOf('*') >= 0;
     }
 }

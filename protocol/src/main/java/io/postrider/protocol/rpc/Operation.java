@@ -167,7 +167,7 @@ public sealed interface Operation {
     /** The dead letters that a client has listed, and the mailbox that had them. */
     record DeadLetterSelection(long mailboxId, List<Long> ids) {}
 
-    /** Returns the retained {@code LogLines} with ids above {@code afterId}; {@code Pending} while there is none. */
+    /** Returns the retained {@code LogLines} with ids above {@code afterId}. It never waits, so it can be batched. */
     @Tag(21)
     record ReadLog(long afterId) implements Read {}
 
