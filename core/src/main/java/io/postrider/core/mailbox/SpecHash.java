@@ -39,8 +39,11 @@ public final class SpecHash {
     }
 
     private static long hashParams(byte @Nullable [] params) {
+        if (params == null) {
+            return hashValue(Map.of());
+        }
         try {
-            return hashValue(params == null ? Map.of() : Values.decode(params));
+            return hashValue(Values.hasReferences(params) ? params : Values.decode(params));
         } catch (MalformedDataException _) {
             return hashValue(params);
         }

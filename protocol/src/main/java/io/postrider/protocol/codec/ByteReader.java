@@ -8,6 +8,7 @@ public final class ByteReader {
     private final byte[] array;
     private final int limit;
     private int position;
+    private int elementBudget = Integer.MAX_VALUE;
 
     public ByteReader(byte[] array) {
         this(Slice.of(array));
@@ -100,6 +101,22 @@ public final class ByteReader {
         if (count < 0 || count > getRemaining()) {
             throw new MalformedDataException("count " + count + " exceeds the remaining " + getRemaining() + " bytes");
         }
+        return count;
+    }
+
+    /** Limits the total size of the lists that codecs read from here on. */
+    public ByteReader limitElements(int maxElementCount) {
+        elementBudget = maxElementCount;
+        return this;
+    }
+
+    int readListSize() {
+        int count = readCount();
+        if (count > elementBudget) {
+            throw new MalformedDataException(
+                    "list has " + count + " elements; the limit allows " + elementBudget + " more");
+        }
+        elementBudget -= count;
         return count;
     }
 

@@ -165,7 +165,7 @@ sealed class CodecFactory permits Format1CodecFactory {
                     }
                 },
                 reader -> {
-                    int count = reader.readCount();
+                    int count = reader.readListSize();
                     List<Object> list = count == 0 ? List.of() : new ArrayList<>(Math.min(count, 4096));
                     for (int index = 0; index < count; index++) {
                         list.add(elementCodec.read(reader));

@@ -9,8 +9,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -35,6 +37,7 @@ public final class PagedBriefcase {
     private final ByteWriter output = new ByteWriter();
     private final ValueReader reader = new ValueReader();
     private final Map<Integer, Integer> positionsByPageId = new HashMap<>();
+    private final Set<Integer> visitedPageIds = new HashSet<>();
     /** The ranges that remain to be copied. A chain of references can be longer than the stack allows. */
     private final ArrayDeque<Slice> pendingRanges = new ArrayDeque<>();
 
@@ -67,6 +70,9 @@ public final class PagedBriefcase {
         byte[] bytes = pages.get(Integer.toString(id));
         if (bytes == null) {
             throw new MalformedDataException("briefcase has no page " + id);
+        }
+        if (!visitedPageIds.add(id)) {
+            throw new MalformedDataException("briefcase links to page " + id + " twice");
         }
         ByteReader page = new ByteReader(bytes);
         page.readByte();

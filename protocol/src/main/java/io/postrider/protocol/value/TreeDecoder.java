@@ -21,6 +21,7 @@ final class TreeDecoder {
     private final Int2ObjectOpenHashMap<ReferenceTarget> targets = new Int2ObjectOpenHashMap<>(2);
     private final int startPosition;
     private long referencedBytes;
+    private long copiedBytes;
 
     /** Null in the first pass, whose result is discarded after a cycle, or after equal keys in a Set or Map. */
     private final @Nullable KeyIdentity keyIdentity;
@@ -124,11 +125,15 @@ final class TreeDecoder {
         }
         // Nobody traverses a cyclic value as a tree.
         referencedBytes += isCyclic ? 0 : target.expandedBytes;
-        long limit = MAX_REFERENCED_BYTES + 16L * (reader.getPosition() - startPosition);
-        if (referencedBytes > limit) {
+        checkExpansion(referencedBytes, reader.getPosition() - startPosition);
+        return target.value;
+    }
+
+    static void checkExpansion(long expandedBytes, int encodedBytes) {
+        long limit = MAX_REFERENCED_BYTES + 16L * encodedBytes;
+        if (expandedBytes > limit) {
             throw new MalformedDataException("references expand to more than " + limit + " bytes");
         }
-        return target.value;
     }
 
     /** Java has no views, so each gets a copy of its range. */
@@ -144,6 +149,8 @@ final class TreeDecoder {
             readValue(depth);
             type.checkRange(byteOffset, byteCount, lastBuffer == null ? -1 : lastBuffer.length);
             referencedBytes = previousReferencedBytes + byteCount;
+            copiedBytes += byteCount;
+            checkExpansion(copiedBytes, reader.getPosition() - startPosition);
             content = Arrays.copyOfRange(Objects.requireNonNull(lastBuffer), byteOffset, byteOffset + (int) byteCount);
         } else {
             content = tag == ValueTag.BYTES

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -23,7 +24,12 @@ final class ValueToJson {
     /** The number of each container of a cyclic value. */
     private @Nullable IdentityHashMap<Object, Integer> containerIndexes;
 
+    private int encodedBytes;
+    private long binaryBytes;
+    private int depth;
+
     JsonNode decode(Slice encoded) {
+        encodedBytes = encoded.length();
         ValueReader reader = new ValueReader().reset(encoded);
         TreeDecoder decoder = new TreeDecoder(reader, new KeyIdentity());
         Object value = decoder.readValue(0);
@@ -33,6 +39,11 @@ final class ValueToJson {
     }
 
     private JsonNode convertValue(@Nullable Object value) {
+        // Even a cyclic value repeats these, because they are not containers.
+        if ((value instanceof TypedArray array ? array.content() : value) instanceof byte[] content) {
+            binaryBytes += content.length;
+            TreeDecoder.checkExpansion(binaryBytes, encodedBytes);
+        }
         return switch (value) {
             case null -> NODES.nullNode();
             case Boolean bool -> NODES.booleanNode(bool);
@@ -63,7 +74,10 @@ final class ValueToJson {
     }
 
     private JsonNode convertContainer(Object value) {
-        return switch (value) {
+        if (++depth > Values.MAX_DEPTH) {
+            throw new MalformedDataException("references expand to a nesting depth of more than " + Values.MAX_DEPTH);
+        }
+        JsonNode node = switch (value) {
             case ValueError error -> NODES.objectNode().set("$error", convertProperties(error.properties()));
             case List<?> elements -> convertElements(elements);
             case Set<?> elements -> NODES.objectNode().set("$set", convertElements(elements));
@@ -79,6 +93,8 @@ final class ValueToJson {
                 yield JsonValues.hasTypeKey(object) ? NODES.objectNode().set("$object", object) : object;
             }
         };
+        depth--;
+        return node;
     }
 
     private ObjectNode convertProperties(Map<?, ?> properties) {

@@ -117,17 +117,20 @@ public final class Values {
             return first != null
                     && second != null
                     && first.length == second.length
-                    && !isCyclic(first)
-                    && !isCyclic(second)
+                    && !hasReferences(first)
+                    && !hasReferences(second)
                     && Objects.equals(decode(first), decode(second));
         } catch (MalformedDataException _) {
             return false;
         }
     }
 
-    private static boolean isCyclic(byte[] value) {
-        TreeDecoder decoder = new TreeDecoder(new ValueReader().reset(value), null);
-        decoder.readValue(0);
-        return decoder.isCyclic();
+    /** Returns false if {@code value} is a tree, which a recursive traversal can visit in time proportional to its size. */
+    public static boolean hasReferences(byte[] value) {
+        ValueReader reader = new ValueReader().reset(value);
+        while (reader.hasRemaining() && reader.peekTag() != ValueTag.REFERENCE) {
+            reader.skipHeader();
+        }
+        return reader.hasRemaining();
     }
 }

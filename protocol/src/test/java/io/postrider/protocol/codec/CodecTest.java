@@ -3,8 +3,13 @@ package io.postrider.protocol.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.Role;
+import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -50,6 +55,18 @@ class CodecTest {
 
         assertThat(Codec.of(Extended.class).decode(encoded)).isEqualTo(value);
         assertThatThrownBy(() -> Codec.of(Original.class).decode(encoded)).hasMessageContaining("unknown component");
+    }
+
+    @Test
+    void roleLimitsTheElementsOfAllListsInARequest() {
+        DataRequest.OperationGroup group = new DataRequest.OperationGroup(
+                new Operation.Locate(), Collections.nCopies(1 << 17, new DataRequest.Item(0, RequestId.NONE, 0)));
+        RequestFrame frame = new RequestFrame(1, 1, new DataRequest.Execute(List.of(group, group)));
+        Slice bytes = RequestFrame.CODEC.encode(frame);
+        assertThat(RequestFrame.decodeFrame(bytes, Role.OPERATOR)).isEqualTo(frame);
+        assertThatThrownBy(() -> RequestFrame.decodeFrame(bytes, Role.DEVICE))
+                .isInstanceOf(MalformedDataException.class)
+                .hasMessage("list has 131072 elements; the limit allows 131070 more");
     }
 
     @Test

@@ -53,7 +53,7 @@ final class RequestDispatcher implements Network.Receiver {
 
     @Override
     public void onFrame(Peer sender, Slice bytes) {
-        RequestFrame frame = RequestFrame.CODEC.decode(bytes);
+        RequestFrame frame = RequestFrame.decodeFrame(bytes, sender.getRole());
         Consumer<Response> responder = new Responder(sender, frame.callId());
         switch (frame.request()) {
             case ClusterRequest.Relay request -> relay.forwardRequest(sender, frame.shardId(), request);
@@ -68,7 +68,8 @@ final class RequestDispatcher implements Network.Receiver {
     private void dispatchRelayed(Peer sender, ClusterRequest.RelayedRequest relayed) {
         RequestFrame frame;
         try {
-            frame = RequestFrame.CODEC.decode(relayed.frame());
+            frame = RequestFrame.decodeFrame(
+                    relayed.frame(), relayed.principal().role());
         } catch (MalformedDataException _) {
             // A caller's malformed frame must not close the connection between two nodes.
             return;
