@@ -66,6 +66,21 @@ a candidate whose deletion is reported before that answer. Without either guard,
 | Restoring during the announcement | A 0.3.0 client starts that round without checking that the directory's replicas can decode `AddNames`. |
 | Taking a name from another mailbox | Either may hold acknowledged messages. |
 
+## Moves that only callers remember
+
+The black-box check later timed out on 3 of 100 names after a successful recovery. The simulator shows that symptom when the
+source, the destination and the directory all lose a move. The cluster then agrees on the old epoch, so the reconciliation has
+nothing to raise. A caller that had cached the lost epoch ignored the directory for ever, also after a new move reused that epoch.
+
+`MailboxTracker` now tries the directory's location whatever its epoch, after eight consecutive redirects or when the shard is
+unreachable. Shards decide ownership, so an outdated location costs only a redirect. Two cases of `ReconciliationTest` fail
+without this.
+
+| Rejected | Reason |
+|---|---|
+| A large epoch step for every mailbox of a recovered shard | It logs a command per mailbox, and needs stored state to happen once per recovery. |
+| Reverting at the first redirect | The directory lags in every move, which would add round trips there. |
+
 ## Open
 
 - A mailbox whose name belongs to another one stays without a name until that is deleted and the command is repeated.

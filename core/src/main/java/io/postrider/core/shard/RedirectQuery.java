@@ -25,8 +25,7 @@ final class RedirectQuery extends WatermarkQuery {
         long startMs = leadership.clock.getNowMs();
         unansweredCount = mailbox.previousShards.size();
         for (PreviousShard shard : mailbox.previousShards) {
-            // No later epoch exists, so the call does not follow the mailbox.
-            MailboxLocation location = new MailboxLocation(mailbox.id, shard.shardId(), Long.MAX_VALUE);
+            MailboxLocation location = new MailboxLocation(mailbox.id, shard.shardId(), MailboxLocation.PINNED_EPOCH);
             steps.add(leadership.track(complete -> leadership
                     .context
                     .cluster()

@@ -52,6 +52,12 @@ public final class Locator {
         }
     }
 
+    /** Caches {@code location} even if a higher epoch is known. */
+    void replaceCachedLocation(String name, MailboxLocation location) {
+        cache.remove(name);
+        cacheLocation(name, location);
+    }
+
     DirectoryResponse.NameResult recordResult(String name, int index, Response response) {
         DirectoryResponse.NameResult result = response instanceof DirectoryResponse.Locations locations
                 ? locations.results().get(index)

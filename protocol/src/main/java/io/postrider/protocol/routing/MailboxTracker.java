@@ -5,6 +5,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A hint counts only if it has a higher epoch of the same mailbox id. From the second consecutive redirect the
  * directory is asked as well, so a stale location costs a bounded number of round trips.
+ *
+ * <p>A forced recovery can undo a move that only callers remember. If the shard keeps refusing or is unreachable, the
+ * directory's location is therefore tried whatever its epoch. If the directory merely lags, a hint leads back.
  */
 public abstract class MailboxTracker {
     private static final Backoff STALE_DIRECTORY_BACKOFF = new Backoff(1, 500);
+    private static final int MIN_REDIRECTS_FOR_OLDER_EPOCH = 8;
 
     private final Locator locator;
     private final String name;
@@ -65,7 +70,11 @@ public abstract class MailboxTracker {
 
     /** Asks the directory whether the mailbox has left its shard, which is unreachable. */
     public final void verifyLocation() {
-        lookUpLocation(() -> {});
+        lookUpLocation(listed -> {
+            if (revertLocation(listed)) {
+                onLocated();
+            }
+        });
     }
 
     /** Adopts the cached location if it is newer, and returns whether it was. */
@@ -109,11 +118,25 @@ public abstract class MailboxTracker {
 
     /** Asks the directory. If that knows nothing newer, the current shard is tried again after a delay. */
     protected final void lookUpLocation() {
-        lookUpLocation(() -> pendingLookup =
-                STALE_DIRECTORY_BACKOFF.scheduleRetry(locator.getLoop(), redirectCount, this::onLocated));
+        lookUpLocation(listed -> {
+            if (redirectCount >= MIN_REDIRECTS_FOR_OLDER_EPOCH) {
+                revertLocation(listed);
+            }
+            pendingLookup = STALE_DIRECTORY_BACKOFF.scheduleRetry(locator.getLoop(), redirectCount, this::onLocated);
+        });
     }
 
-    private void lookUpLocation(Runnable onUnchanged) {
+    /** Adopts {@code listed}, whose epoch is not higher, if it names another shard. Returns whether it did. */
+    private boolean revertLocation(MailboxLocation listed) {
+        if (listed.shardId() == shardId || epoch == MailboxLocation.PINNED_EPOCH) {
+            return false;
+        }
+        replaceLocation(listed);
+        locator.replaceCachedLocation(name, listed);
+        return true;
+    }
+
+    private void lookUpLocation(Consumer<MailboxLocation> onNotNewer) {
         cancelLookup();
         pendingLookup = locator.lookUpName(name, result -> {
             pendingLookup = Cancellable.NONE;
@@ -123,7 +146,7 @@ public abstract class MailboxTracker {
             } else if (adoptLocation(location)) {
                 onLocated();
             } else if (location.mailboxId() == mailboxId) {
-                onUnchanged.run();
+                onNotNewer.accept(location);
             } else {
                 String message = "mailbox '" + name + "' was deleted and created again";
                 onLost(new Failure(ErrorCode.MAILBOX_NOT_FOUND, message), location);

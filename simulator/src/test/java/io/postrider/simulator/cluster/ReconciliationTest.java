@@ -88,9 +88,9 @@ class ReconciliationTest {
         assertThat(fixture.await(reader.poll(60_000))).hasSize(15).allMatch(message -> message.offset() > lostOffset);
     }
 
-    private void sendMessages(int count) {
-        CompletableFuture<Void> saved = new CompletableFuture<>();
-        SendChannel channel = SenderSession.createUnnamed(fixture.getClient().router(), "")
+    /** Completes {@code saved} when the sequence {@code count} is acknowledged. */
+    private SendChannel openChannel(int count, CompletableFuture<Void> saved) {
+        return SenderSession.createUnnamed(fixture.getClient().router(), "")
                 .openChannel(NAME, new ClusterAccess.ChannelListener() {
                     @Override
                     public void onAcknowledged(long sequence) {
@@ -104,6 +104,11 @@ class ReconciliationTest {
                         throw new AssertionError(failure);
                     }
                 });
+    }
+
+    private void sendMessages(int count) {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = openChannel(count, saved);
         IntStream.range(0, count).forEach(index -> channel.send(Values.encode(index)));
         fixture.await(saved);
     }
@@ -158,6 +163,48 @@ class ReconciliationTest {
         loseChanges(() -> moveMailbox(destinationShardId), DIRECTORY_SHARD_ID, sourceShardId);
         assertThat(countMailboxes()).isEqualTo(1);
         assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void callerThatCachedALostMoveReachesTheOnlyCopy() {
+        loseMoveOnAllShards();
+
+        assertThat(fixture.describeMailbox(NAME).location().shardId()).isEqualTo(sourceShardId);
+    }
+
+    @Test
+    void openChannelThatFollowedALostMoveReachesTheOnlyCopy() {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = openChannel(2, saved);
+        channel.send(Values.encode(1));
+        loseMoveOnAllShards();
+        // The redirect makes the channel adopt the cached location, whose epoch this move has used again.
+        ClusterClient otherClient = fixture.cluster.addClient(Role.OPERATOR).operations();
+        int thirdShardId = fixture.cluster.groupReplicasByShard().keySet().stream()
+                .filter(ShardIds::isDataShard)
+                .filter(shardId -> getLeaderMachine(shardId) != getLeaderMachine(sourceShardId)
+                        && getLeaderMachine(shardId) != getLeaderMachine(destinationShardId))
+                .findFirst()
+                .orElseThrow();
+        fixture.await(otherClient.moveMailbox(Selector.of(NAME), getTarget(thirdShardId)));
+
+        channel.send(Values.encode(2));
+
+        fixture.await(saved);
+        assertThat(channel.getShardId()).isEqualTo(getShardId()).isNotIn(sourceShardId, destinationShardId);
+    }
+
+    /** Afterwards only the fixture's client knows the epoch of the move, so the reconciliation finds no conflict. */
+    private void loseMoveOnAllShards() {
+        loseChanges(
+                () -> {
+                    moveMailbox(destinationShardId);
+                    assertThat(fixture.describeMailbox(NAME).location().shardId()).isEqualTo(destinationShardId);
+                },
+                DIRECTORY_SHARD_ID,
+                sourceShardId,
+                destinationShardId);
+        assertThat(getShardId()).isEqualTo(sourceShardId);
     }
 
     @Test
