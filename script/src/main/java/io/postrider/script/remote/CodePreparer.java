@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks JavaScript code for one event loop, by a static analysis and then by evaluating it in the worker process. */
 final class CodePreparer {
     /** How often a run is repeated whose isolate was lost for another reason. */
-    static final int MAX_ATTEMPT_COUNT = 5;
+    static final int MAX_ATTEMPT_COUNT = 10;
 
     static final String UNAVAILABLE = "the handler worker process is not available; see the node's log";
 

@@ -114,7 +114,9 @@ final class RemoteControllers implements ControllerEvaluator {
             task.runCount = 1;
             task.mustCommit = true;
             task.recordPosition = batch.records.getSize();
-            batch.loads.add(new WorkBatch.Load(task.slot, "", defineController(call.source()), null));
+            // Crashes are counted by mailbox name, so each distinct call has its own.
+            String mailbox = Integer.toHexString(call.hashCode());
+            batch.loads.add(new WorkBatch.Load(task.slot, mailbox, defineController(call.source()), null));
             byte[] hook = call.hook().getBytes(StandardCharsets.UTF_8);
             byte[] request = Values.encode(call.request());
             batch.records.writeInt(EventRecord.HEADER_BYTES + hook.length + request.length);

@@ -35,6 +35,7 @@ final class RemoteWorker implements HandlerWorker {
     private final NodeInfo location;
     private final Mode mode;
     private final IntPredicate isOwnSlot;
+    private final CrashHistory crashes = new CrashHistory();
     /** The first one is running, or waits for the connection. */
     private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
 
@@ -42,10 +43,13 @@ final class RemoteWorker implements HandlerWorker {
     private int unexplainedCrashCount;
     private long lastCrashNs;
 
+    /** Until this time, an auxiliary worker avoids the shared process. */
+    private long isolationEndNs;
+
     enum Mode {
         /** In the shared process, with preemption. */
         PREEMPTIVE,
-        /** In the shared process, for runs that are rare and usually short. */
+        /** In the shared process, for runs that are rare and usually short. After a loss, briefly in one of its own. */
         AUXILIARY,
         /** In a process of its own, whose crash affects no other worker. */
         DEDICATED
@@ -59,6 +63,7 @@ final class RemoteWorker implements HandlerWorker {
         this.loop = loop;
         this.location = location;
         this.mode = mode;
+        isolationEndNs = loop.getNanoTime();
         this.isOwnSlot = slot -> slot == SlotTable.SCRATCH_SLOT || isOwnSlot.test(slot);
     }
 
@@ -100,8 +105,7 @@ final class RemoteWorker implements HandlerWorker {
             return;
         }
         if (connection == null) {
-            connection =
-                    new IsolateConnection(mode == Mode.DEDICATED ? pool.acquireDedicated() : pool.getOrStartShared());
+            connection = new IsolateConnection(mode == Mode.DEDICATED || loop.getNanoTime() - isolationEndNs < 0);
         } else if (connection.isConnected && !connection.isRunning) {
             connection.sendBatch(submissions.element().batch);
         }
@@ -109,10 +113,14 @@ final class RemoteWorker implements HandlerWorker {
 
     private void completeBatch() {
         submissions.remove().onComplete.run();
+        if (mode == Mode.AUXILIARY && submissions.isEmpty() && connection != null && connection.ownsProcess) {
+            connection.disconnect();
+        }
         sendNextBatch();
     }
 
     private final class IsolateConnection implements LocalSocket.Listener {
+        private final boolean ownsProcess;
         private final WorkerProcess process;
         private final SlotTable slots = new SlotTable();
         private final RequestWriter requests = new RequestWriter(slots, location);
@@ -125,8 +133,9 @@ final class RemoteWorker implements HandlerWorker {
         private int suspectTaskIndex = -1;
         private int suspectCompletedCount;
 
-        IsolateConnection(WorkerProcess process) {
-            this.process = process;
+        IsolateConnection(boolean ownsProcess) {
+            this.ownsProcess = ownsProcess;
+            process = ownsProcess ? pool.acquireDedicated() : pool.getOrStartShared();
             var _ = process.socketPath.whenComplete((path, _) -> loop.execute(() -> {
                 if (path == null) {
                     loop.schedule(RESTART_DELAY_MS, TimeUnit.MILLISECONDS, this::onClose);
@@ -170,7 +179,7 @@ final class RemoteWorker implements HandlerWorker {
             suspectCompletedCount = input.readVarInt();
             if (frame == Frame.ABORTED) {
                 suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
-                abortBatch(input.readString());
+                abortBatch(input.readString(), false);
             }
         }
 
@@ -186,14 +195,15 @@ final class RemoteWorker implements HandlerWorker {
                 unexplainedCrashCount = hasRecentCrash() ? unexplainedCrashCount + 1 : 1;
                 lastCrashNs = loop.getNanoTime();
             }
-            abortBatch("run ended its worker process, probably because it was out of memory");
+            abortBatch("run ended its worker process, probably because it was out of memory", true);
         }
 
         void sendBatch(WorkBatch batch) {
             isRunning = true;
             silentSeconds = 0;
             // The worker reports only a long run by itself, so a run that crashes it at once would never be found.
-            boolean announcesTasks = unexplainedCrashCount > 1 && hasRecentCrash();
+            boolean announcesTasks =
+                    (mode == Mode.AUXILIARY && ownsProcess) || (unexplainedCrashCount > 1 && hasRecentCrash());
             requests.sendBatch(
                     Objects.requireNonNull(socket), batch, isOwnSlot, mode == Mode.PREEMPTIVE, announcesTasks);
             if (!isCheckScheduled) {
@@ -206,9 +216,9 @@ final class RemoteWorker implements HandlerWorker {
             if (socket != null) {
                 socket.close();
             }
-            if (mode == Mode.DEDICATED && isRunning) {
+            if (ownsProcess && isRunning) {
                 process.kill();
-            } else if (mode == Mode.DEDICATED) {
+            } else if (ownsProcess) {
                 pool.releaseDedicated(process);
             }
         }
@@ -236,10 +246,13 @@ final class RemoteWorker implements HandlerWorker {
             }
         }
 
-        private void abortBatch(String reason) {
+        private void abortBatch(String reason, boolean hasProcessEnded) {
             disconnect();
             if (submissions.isEmpty()) {
                 return;
+            }
+            if (mode == Mode.AUXILIARY && isRunning) {
+                isolationEndNs = loop.getNanoTime() + CRASH_WINDOW_NS;
             }
             WorkBatch batch = submissions.element().batch;
             for (int index = 0; index < batch.getTaskCount(); index++) {
@@ -247,7 +260,7 @@ final class RemoteWorker implements HandlerWorker {
                 if (isOwnSlot.test(task.slot)) {
                     batch.results.add(
                             index == suspectTaskIndex && slots.hasEntry(task.slot)
-                                    ? blameTask(task, reason)
+                                    ? blameTask(task, reason, hasProcessEnded)
                                     : new TaskResult.Evicted(index));
                 }
             }
@@ -255,16 +268,21 @@ final class RemoteWorker implements HandlerWorker {
             completeBatch();
         }
 
-        /** In a shared isolate, other groups may have filled the heap, so the run is only moved to a worker of its own. */
-        private TaskResult blameTask(WorkBatch.Task task, String reason) {
+        /** In a shared process, other code may be the cause, so the run is only moved to a process of its own. */
+        private TaskResult blameTask(WorkBatch.Task task, String reason, boolean hasProcessEnded) {
             int completedCount = Math.min(suspectCompletedCount, task.runCount);
-            return mode == Mode.PREEMPTIVE
-                    ? new TaskResult.Preempted(suspectTaskIndex, completedCount)
-                    : new TaskResult.Failed(
-                            suspectTaskIndex,
-                            completedCount,
-                            reason,
-                            StackTraces.formatStack("", slots.getEntry(task.slot).definition, task.handler));
+            if (mode == Mode.PREEMPTIVE) {
+                return new TaskResult.Preempted(suspectTaskIndex, completedCount);
+            }
+            SlotTable.Entry entry = slots.getEntry(task.slot);
+            if (!ownsProcess || (hasProcessEnded && !crashes.recordCrash(entry, task.handler, loop.getNanoTime()))) {
+                return new TaskResult.Evicted(suspectTaskIndex);
+            }
+            return new TaskResult.Failed(
+                    suspectTaskIndex,
+                    completedCount,
+                    reason,
+                    StackTraces.formatStack("", entry.definition, task.handler));
         }
 
         private void addCodeHash(WorkBatch batch, int taskIndex, List<String> codeHashes) {

@@ -14,13 +14,15 @@ final class SlotTable {
     private @Nullable Entry[] entries = new Entry[0];
 
     static final class Entry {
+        final String mailbox;
         final GroupDefinition definition;
         /** A private copy of the committed briefcase, if that is one small value. */
         byte @Nullable [] value;
         /** The size of the committed briefcase. */
         long byteCount;
 
-        Entry(GroupDefinition definition) {
+        Entry(String mailbox, GroupDefinition definition) {
+            this.mailbox = mailbox;
             this.definition = definition;
         }
     }
@@ -35,7 +37,7 @@ final class SlotTable {
         if (index >= entries.length) {
             entries = Arrays.copyOf(entries, Math.max(index + 1, 2 * entries.length));
         }
-        Entry entry = new Entry(load.definition());
+        Entry entry = new Entry(load.mailbox(), load.definition());
         entries[index] = entry;
         return entry;
     }

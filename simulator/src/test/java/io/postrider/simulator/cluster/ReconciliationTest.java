@@ -199,7 +199,8 @@ class ReconciliationTest {
         loseChanges(
                 () -> {
                     moveMailbox(destinationShardId);
-                    assertThat(fixture.describeMailbox(NAME).location().shardId()).isEqualTo(destinationShardId);
+                    assertThat(fixture.describeMailbox(NAME).location().shardId())
+                            .isEqualTo(destinationShardId);
                 },
                 DIRECTORY_SHARD_ID,
                 sourceShardId,

@@ -1,0 +1,125 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.ControllerEvaluator;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The end of a worker process fails only the code that causes it. */
+class WorkerCrashTest {
+    private static final String BUSY_LOOP = "for (const endMs = Date.now() + 700; Date.now() < endMs; );";
+    private static final String ABORT_PROCESS = "'7'.repeat(2e8).split('');";
+
+    private final List<ProcessHandle> earlierChildren =
+            ProcessHandle.current().children().toList();
+    private final ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT);
+    private final HandlerEngine engine = runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE);
+    private final ControllerEvaluator evaluator = runtime.createControllerEvaluator(Fixtures.LOOP, Fixtures.NODE);
+
+    @AfterEach
+    void closeRuntime() {
+        runtime.close();
+    }
+
+    @Test
+    void killDuringAHookDoesNotChangeItsVerdict() throws Exception {
+        String source = "{ allowCreate() { " + BUSY_LOOP + " return true; }, allowMove: () => 'pinned' }";
+        evaluateHooks(source, "allowMove").join();
+
+        assertThat(killWorkerDuring(() -> evaluateHooks(source, "allowCreate", "allowMove")))
+                .containsExactly(null, "pinned");
+    }
+
+    @Test
+    void onlyTheHookThatKeepsEndingItsProcessFails() {
+        String source = "{ allowCreate: () => true, allowMove() { " + ABORT_PROCESS + " return true; } }";
+
+        List<String> reasons =
+                evaluateHooks(source, "allowCreate", "allowMove", "allowCreate").join();
+
+        assertThat(reasons.get(1)).startsWith("allowMove failed: run ");
+        assertThat(reasons).containsExactly(null, reasons.get(1), null);
+    }
+
+    @Test
+    void killDuringACodeCheckDoesNotRefuseTheDefinition() throws Exception {
+        evaluateHooks("{}", "allowMove").join();
+        GroupDefinition definition =
+                Fixtures.defineGroup("{ onMessage: (() => { " + BUSY_LOOP + " return () => {}; })() }");
+
+        String refusal = killWorkerDuring(() -> {
+            CompletableFuture<String> result = new CompletableFuture<>();
+            Fixtures.LOOP.execute(() -> engine.prepare(definition, Slice.EMPTY, result::complete));
+            return result;
+        });
+
+        assertThat(refusal).isNull();
+    }
+
+    @Test
+    void runFailsOnlyWhenItsThirdProcessEnds() throws Exception {
+        HandlerWorker worker = engine.openWorker(false);
+        for (int killCount = 1; killCount <= 3; killCount++) {
+            assertThat(attachGroup(worker, "{ createBriefcase: () => 0 }").join())
+                    .isInstanceOf(TaskResult.Committed.class);
+
+            TaskResult result = killWorkerDuring(() -> attachGroup(worker, "{ createBriefcase() { for (;;); } }"));
+
+            assertThat(result).isInstanceOf(killCount < 3 ? TaskResult.Evicted.class : TaskResult.Failed.class);
+        }
+    }
+
+    /** Kills the only worker process once it has computed for long enough to report which task is running. */
+    private <T> T killWorkerDuring(Supplier<CompletableFuture<T>> action) throws Exception {
+        ProcessHandle process = ProcessHandle.current()
+                .children()
+                .filter(child -> !earlierChildren.contains(child))
+                .findFirst()
+                .orElseThrow();
+        long killAtCpuMs = getCpuMs(process) + 250;
+        CompletableFuture<T> result = action.get();
+        while (!result.isDone() && getCpuMs(process) < killAtCpuMs) {
+            Thread.sleep(5);
+        }
+        process.destroyForcibly();
+        return result.get(60, TimeUnit.SECONDS);
+    }
+
+    private static long getCpuMs(ProcessHandle process) {
+        return process.info().totalCpuDuration().map(Duration::toMillis).orElseThrow();
+    }
+
+    private CompletableFuture<List<String>> evaluateHooks(String source, String... hooks) {
+        List<ControllerEvaluator.Call> calls = Arrays.stream(hooks)
+                .map(hook -> new ControllerEvaluator.Call(source, hook, Map.of()))
+                .toList();
+        CompletableFuture<List<String>> reasons = new CompletableFuture<>();
+        Fixtures.LOOP.execute(() -> evaluator.evaluate(calls, reasons::complete));
+        return reasons;
+    }
+
+    private static CompletableFuture<TaskResult> attachGroup(HandlerWorker worker, String source) {
+        WorkBatch batch = new WorkBatch();
+        batch.loads.add(new WorkBatch.Load(0, "rig/1", Fixtures.defineGroup(source, Map.of(), 10_000), null));
+        Fixtures.addTask(batch, 0, Handler.ATTACH, 1);
+        CompletableFuture<TaskResult> result = new CompletableFuture<>();
+        Fixtures.LOOP.execute(() -> worker.submit(batch, () -> result.complete(batch.results.getFirst())));
+        return result;
+    }
+}
