@@ -27,6 +27,18 @@ acceptance to the run, in three alternating runs.
 
 V8 was kept. Its warm path costs three times GraalJS's, mostly in cache misses on briefcases and their boxed numbers.
 
+**Peak throughput fell.** `peer` on 12 cores of an idle machine, offered 6.5 million messages/s; one profiled run each:
+
+| Version | Million handled per second | Cores in handler threads |
+|---|---|---|
+| Release 0.4.0 | 4.67 | 0.92 |
+| V8 | 3.27 | 1.99 |
+| V8, without predictions on a saturated shard | 3.49 | 1.84 |
+| The same with Java handlers | 5.18 | Not measured |
+
+So the loss lies in the JavaScript path. The worker takes 0.53 us per message instead of 0.20, and each batch is copied three times
+on its way there. Not tried: huge pages for V8's heap, shared memory instead of the socket, and decoding only the fields that a handler reads.
+
 ## Changes to the warm path
 
 | Change | Gain |

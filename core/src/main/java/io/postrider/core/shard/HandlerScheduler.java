@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
     private static final int SMOOTHING_COUNT = 8;
+    private static final int SATURATED_TASK_COUNT = 1024;
 
     /** The messages after the next failing one would be copied to the worker in vain. */
     private static final int RUN_LIMIT_AFTER_SKIP = 256;
@@ -45,6 +46,7 @@ final class HandlerScheduler {
     private final DeferredTask dispatch;
     private final CommitTimer commitTimer;
     private long meanSharedBatchNs;
+    private int meanSharedTaskCount;
     /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
     private List<Mailbox> changedMailboxes = new ArrayList<>();
 
@@ -74,6 +76,11 @@ final class HandlerScheduler {
         }
         dispatchWork();
         return batch.getTaskCount() > 0;
+    }
+
+    /** Returns whether the recent batches of the shared lane show that this shard is saturated. */
+    boolean isSaturated() {
+        return meanSharedTaskCount > SATURATED_TASK_COUNT;
     }
 
     /** Makes the group commit the events below {@code offset} as soon as they have run. */
@@ -164,6 +171,7 @@ final class HandlerScheduler {
         if (lane.index == LanePolicy.SHARED_LANE) {
             long elapsedNs = TimeUnit.MILLISECONDS.toNanos(leadership.getMonotonicMs() - lane.batchStartMs);
             meanSharedBatchNs += (elapsedNs - meanSharedBatchNs) / SMOOTHING_COUNT;
+            meanSharedTaskCount += (lane.batch.getTaskCount() - meanSharedTaskCount) / SMOOTHING_COUNT;
             leadership.entries.onHandlersCompleted();
         }
         WorkBatch batch = lane.batch;

@@ -25,6 +25,8 @@ final class MessagePredictor {
 
     /** The barrier of a mailbox that is added now. The term's first entry may add failover events. */
     private long absentMailboxBarrier = 1;
+    /** The barrier of all mailboxes. A saturated shard predicts nothing, because the extra pass would lower its throughput. */
+    private long shardBarrier;
 
     MessagePredictor(Leadership leadership, HandlerScheduler scheduler) {
         this.leadership = leadership;
@@ -37,7 +39,10 @@ final class MessagePredictor {
     Command predictCommand(Command command) {
         switch (command) {
             case Command.AppendRuns append -> {
-                return predictRuns(append);
+                if (!scheduler.isSaturated()) {
+                    return predictRuns(append);
+                }
+                shardBarrier = leadership.entries.getStartedEntryCount();
             }
             case Command.ApplyOperation apply ->
                 apply.group().items().forEach(item -> suspendPredictions(item.mailboxId()));
@@ -56,7 +61,7 @@ final class MessagePredictor {
 
     /** Returns false only if all unapplied messages of the mailbox are predicted, and thus known to the scheduler. */
     boolean isSuspended(Mailbox mailbox) {
-        return mailbox.predictionBarrier > leadership.entries.getAppliedEntryCount();
+        return Math.max(shardBarrier, mailbox.predictionBarrier) > leadership.entries.getAppliedEntryCount();
     }
 
     /** Predicts nothing for the mailbox until the commands proposed so far have applied. */
