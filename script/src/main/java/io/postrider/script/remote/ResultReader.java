@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
@@ -32,7 +33,19 @@ final class ResultReader {
         this.slotUnloader = slotUnloader;
     }
 
+    /** Adds all results to {@code batch}, or none if it throws {@link MalformedDataException}. */
     void readResults(ByteReader input, WorkBatch batch) {
+        int resultCount = batch.results.size();
+        try {
+            readItems(input, batch);
+        } catch (RuntimeException exception) {
+            batch.results.subList(resultCount, batch.results.size()).clear();
+            throw new MalformedDataException("invalid results: " + exception.getMessage(), exception);
+        }
+    }
+
+    private void readItems(ByteReader input, WorkBatch batch) {
+        int previousTaskIndex = -1;
         while (input.hasRemaining()) {
             Item item = WorkerProtocol.readItem(input);
             if (item.compareTo(Item.COMMITTED) < 0) {
@@ -42,7 +55,16 @@ final class ResultReader {
                 task.sampledTimeMs = input.readVarInt() * WorkerProtocol.TICK_MS;
             } else {
                 int taskIndex = input.readVarInt();
-                batch.results.add(readResult(item, input, taskIndex, batch.getTask(taskIndex)));
+                WorkBatch.Task task = batch.getTask(taskIndex);
+                TaskResult result = readResult(item, input, taskIndex, task);
+                if (taskIndex <= previousTaskIndex
+                        || result.completedCount() < 0
+                        || result.completedCount() > task.runCount) {
+                    throw new MalformedDataException("task " + taskIndex + " follows task " + previousTaskIndex
+                            + " and completes " + result.completedCount() + " of " + task.runCount + " runs");
+                }
+                previousTaskIndex = taskIndex;
+                batch.results.add(result);
                 effects.clear();
             }
         }

@@ -1,0 +1,67 @@
+package io.postrider.script.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Also a Jazzer target: a worker's results are consistent with the batch, or are refused as a whole. */
+public class ResultReaderFuzzTest {
+    private static final int TASK_COUNT = 3;
+    private static final int RUN_COUNT = 2;
+    private static final GroupDefinition DEFINITION = new GroupDefinition(
+            "group",
+            "hash",
+            new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[0], "", -1),
+            null,
+            GroupSpec.ErrorPolicy.SUSPEND,
+            1);
+
+    public static void fuzzerTestOneInput(byte[] input) {
+        List<TaskResult> results = readResults(input);
+        assertThat(results).allMatch(result -> result.completedCount() >= 0 && result.completedCount() <= RUN_COUNT);
+        assertThat(results).map(TaskResult::taskIndex).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            05010200, 2, a second valid result
+            ff,       0, an unknown item
+            05030200, 0, an unknown task
+            05000200, 0, a second result of one task
+            05010300, 0, more runs than the task has
+            05010209, 0, an unknown briefcase form
+            0501,     0, a truncated result
+            """)
+    void malformedResultDiscardsTheWholeFrame(String hex, int expectedCount, String description) {
+        assertThat(readResults(HexFormat.of().parseHex("05000200" + hex)))
+                .as(description)
+                .hasSize(expectedCount);
+    }
+
+    private static List<TaskResult> readResults(byte[] input) {
+        SlotTable slots = new SlotTable();
+        WorkBatch batch = new WorkBatch();
+        for (int slot = 0; slot < TASK_COUNT; slot++) {
+            slots.addEntry(new WorkBatch.Load(slot, "rig", DEFINITION, null));
+            WorkBatch.Task task = batch.addTask();
+            task.slot = slot;
+            task.runCount = RUN_COUNT;
+        }
+        try {
+            new ResultReader(slots, _ -> {}).readResults(new ByteReader(input), batch);
+        } catch (MalformedDataException _) {
+            assertThat(batch.results).isEmpty();
+        }
+        return batch.results;
+    }
+}
