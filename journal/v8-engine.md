@@ -39,6 +39,10 @@ V8 was kept. Its warm path costs three times GraalJS's, mostly in cache misses o
 So the loss lies in the JavaScript path. The worker takes 0.53 us per message instead of 0.20, and each batch is copied three times
 on its way there. Not tried: huge pages for V8's heap, shared memory instead of the socket, and decoding only the fields that a handler reads.
 
+The worker's time explains only about half of the gap to Java handlers. The guess that slices of elapsed time defer many tasks was
+wrong on four overloaded cores: under 1% of the sampled tasks were deferred. One run each handled 934,000 messages/s as it is, 875,000 with slices of CPU time,
+and 886,000 with those and a young generation of 1 MiB. Neither change was kept.
+
 ## Changes to the warm path
 
 | Change | Gain |
