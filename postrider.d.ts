@@ -93,7 +93,8 @@ declare function resumeGroup(selector: Selector, group: string | Group, options?
 
 /**
  * Sets or, with null, removes the controller of a scope.
- * The scope is `{}` for the cluster, `{site}` or `{mailbox}`.
+ * The scope is `{}` for the cluster, `{site}` or `{mailbox}`, where a glob covers only the existing matches.
+ * The definition replaces all hooks of the scope's previous controller.
  * @example setController({ site: 'site-2' }, { allowArrival: () => 'closed for maintenance' })
  */
 declare function setController(

@@ -1,67 +1,83 @@
-// Times the repair, rebalancing and cleanup calls, and checks their results.
-//
-//   postrider run benchmarks/maintenance.js [MAILBOX_COUNT] [MOVE_COUNT] [MAX_MOVES_PER_MINUTE]
-const [mailboxCount = 20_000, moveCount = 5000, maxMovesPerMinute = 60_000] = args.map(Number);
-const rigs = Array.from({ length: mailboxCount }, (_, index) => `maintenance/rig/${index}`);
-const selector = 'maintenance/rig/*';
+// Times an operator's bulk calls and checks their results. Run the stages in order, on an empty cluster with three sites.
+// postrider run benchmarks/maintenance.js RIG_COUNT suspend repair tokens rebalance
+const [rigCount, stageNames] = [Number(args[0]), args.slice(1)];
+const rigs = Array.from({ length: rigCount }, (_, index) => `rig/${index}`);
 
-/** @type {(label: string, call: () => unknown, expected?: unknown) => void} */
-function measureCall(label, call, expected) {
-  const startMs = performance.now();
-  const result = call();
-  console.log(`${label}: ${((performance.now() - startMs) / 1000).toFixed(2)} s`);
-  if (result !== expected) throw new Error(`${label} returned ${result}; expected ${expected}`);
+/** @type {<T>(label: string, action: () => T) => T} */
+const timeCall = (label, action) => {
+  const startMs = Date.now();
+  const result = action();
+  console.log(`${label}: ${Date.now() - startMs} ms`);
+  return result;
+};
+
+/** @type {(label: string, count: number) => void} */
+const checkCount = (label, count) => {
+  if (count !== rigCount) throw new Error(`expected ${rigCount} ${label}, got ${count}`);
+};
+
+/** @type {(name: string) => number} */
+const getRigIndex = (name) => Number(name.slice('rig/'.length));
+
+const limits = defineGroup('limits', {
+  createBriefcase: () => ({ sum: 0 }),
+  onMessage({ body }, ctx) {
+    ctx.briefcase.sum += body[ctx.params.sensor].celsius - ctx.params.offset;
+    ctx.log('checked');
+  },
+});
+const counter = defineGroup('counter', {
+  createBriefcase: () => ({ count: 0 }),
+  onMessage(message, ctx) {
+    ctx.briefcase.count++;
+  },
+});
+
+function suspendGroups() {
+  timeCall('createMailboxes', () => createMailboxes(rigs, { groups: [limits, counter], params: { sensor: 'core', offset: 0 } }));
+  const sender = openSender('gateway');
+  const results = timeCall('send and suspend', () => {
+    rigs.forEach((name, index) => sender.send(name, { surface: { celsius: index } }));
+    sender.close();
+    return waitUntilHandled('rig/*', { onSuspended: 'report' });
+  });
+  checkCount('suspended groups', results.filter((result) => result.suspended).length);
 }
 
-/** @type {(names: string[], site: string, messageCount: number) => void} */
-function sendReadings(names, site, messageCount) {
-  const sender = openSender({ site });
-  for (const name of names) for (let index = 0; index < messageCount; index++) sender.send(name, { top: { celsius: 70 } });
+function repairGroups() {
+  timeCall('listSuspendedGroups of one', () => listSuspendedGroups('rig/0'));
+  const events = timeCall('listSuspendedGroups', () => listSuspendedGroups('rig/*'));
+  checkCount('messages', events.filter(({ mailbox, message }) => message?.body.surface.celsius === getRigIndex(mailbox)).length);
+  timeCall('resumeGroup with skip', () => resumeGroup('rig/*', limits, { skip: true }));
+  checkCount('dead letters', timeCall('listDeadLetters', () => listDeadLetters('rig/*')).length);
+  const items = rigs.map((name, index) => ({ name, params: { sensor: 'surface', offset: index - 1 } }));
+  timeCall('setParams', () => setParams(items, limits));
+  checkCount('replays', timeCall('replayDeadLetters', () => replayDeadLetters('rig/*')));
+  timeCall('waitUntilHandled', () => waitUntilHandled('rig/*'));
+  checkCount('sums of 1', Object.values(getBriefcases('rig/*', limits)).filter(({ sum }) => sum === 1).length);
+  checkCount('counts of 1', Object.values(getBriefcases('rig/*', counter)).filter(({ count }) => count === 1).length);
+}
+
+function rotateTokens() {
+  const specs = rigs.map((name, index) => ({ name: `probe-${index}`, send: name }));
+  const ids = timeCall('issueTokens', () => issueTokens(specs)).map((token) => token.id);
+  checkCount('tokens', timeCall('listTokens', () => listTokens()).filter((token) => token.name.startsWith('probe-')).length);
+  checkCount('revoked tokens', timeCall('revokeTokens', () => revokeTokens(ids)).tokenCount);
+}
+
+/** Sends to 1,000 rigs from another site. The cluster moves them after the script has exited. */
+function startRebalancing() {
+  const sender = openSender('remote-gateway', { site: 'site-1' });
+  for (const { name } of listMailboxes(rigs.slice(0, 3000)).filter((rig) => rig.site !== 'site-1').slice(0, 1000)) {
+    for (let index = 0; index < 40; index++) sender.send(name, { surface: { celsius: 0 } });
+  }
   sender.close();
+  timeCall('setRebalancing', () => setRebalancing('rig/*', { maxMovesPerMinute: 3000 }));
 }
 
-const check = defineGroup('check', {
-  createBriefcase: () => ({ count: 0 }),
-  onMessage({ body }, ctx) {
-    if (body[ctx.params.sensor].celsius > 0) ctx.briefcase.count++;
-  },
-  onDetach: (ctx) => ctx.send('maintenance/relay', ctx.briefcase.count),
-});
-const relay = defineGroup('relay', { onMessage: ({ body }, ctx) => ctx.send('maintenance-total', body) });
-const total = defineGroup('total', {
-  createBriefcase: () => ({ count: 0 }),
-  onMessage({ body }, ctx) {
-    ctx.briefcase.count += body;
-  },
-});
-
-createMailbox('maintenance-total', { groups: total });
-createMailbox('maintenance/relay', { groups: relay });
-for (const label of ['create', 'create again']) {
-  measureCall(label, () => createMailboxes(rigs, { groups: check, params: { sensor: 'core' } }));
+const stages = new Map([['suspend', suspendGroups], ['repair', repairGroups], ['tokens', rotateTokens], ['rebalance', startRebalancing]]);
+for (const name of stageNames) {
+  const runStage = stages.get(name);
+  if (!runStage) throw new Error(`unknown stage '${name}'; expected one of ${[...stages.keys()].join(', ')}`);
+  runStage();
 }
-sendReadings(rigs, 'site-0', 1);
-waitUntilHandled(selector, { onSuspended: 'report' });
-measureCall('listSuspendedGroups', () => listSuspendedGroups(selector).length, mailboxCount);
-resumeGroup(selector, check, { skip: true });
-measureCall('setParams, each its own', () => setParams(rigs.map((name) => ({ name, params: { sensor: 'top', name } })), check));
-measureCall('replayDeadLetters', () => replayDeadLetters(selector), mailboxCount);
-measureCall('transitive wait', () => waitUntilHandled(selector, { transitive: true }).length, 0);
-
-const remoteRigs = listMailboxes(selector)
-  .filter(({ site }) => site !== 'site-1')
-  .slice(0, moveCount)
-  .map(({ name }) => name);
-sendReadings(remoteRigs, 'site-1', 25);
-measureCall(`rebalance ${remoteRigs.length}`, () => {
-  setRebalancing(selector, { maxMovesPerMinute });
-  const deadlineMs = performance.now() + 120_000;
-  while (getRebalancing()?.moveCount !== remoteRigs.length && performance.now() < deadlineMs) sleep(50);
-});
-setRebalancing(null);
-measureCall('planMoves', () => planMoves(selector).filter(({ site }) => site === 'site-1').length, 0);
-
-measureCall('delete the pipeline', () => deleteMailbox('maintenance/*'));
-const expectedCount = mailboxCount + 25 * remoteRigs.length;
-measureCall('detach', () => detachGroup('maintenance-total', total)['maintenance-total'].count, expectedCount);
-deleteMailbox('maintenance-total');

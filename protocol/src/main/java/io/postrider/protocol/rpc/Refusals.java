@@ -20,7 +20,8 @@ public final class Refusals {
                 ErrorCode.UNAUTHORIZED,
                 request.getClass().getSimpleName() + " requires the "
                         + requiredRole.name().toLowerCase(Locale.ROOT) + " role, but the connection has the "
-                        + role.name().toLowerCase(Locale.ROOT) + " role");
+                        + role.name().toLowerCase(Locale.ROOT) + " role"
+                        + (requiredRole == Role.OPERATOR ? "; connect with operator.json" : ""));
     }
 
     /** Returns null for a valid name of a mailbox, group, sender or other {@code kind}. */
