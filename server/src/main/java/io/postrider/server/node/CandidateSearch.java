@@ -27,7 +27,8 @@ final class CandidateSearch {
     private final Router router;
     private final ShardPlan plan;
     private final Predicate<NodeInfo> isUseful;
-    private final Set<Long> probedIds = new HashSet<>();
+    /** Includes the addresses, because a plan may have an older one than the topology. */
+    private final Set<NodeInfo> probedNodes = new HashSet<>();
 
     CandidateSearch(NodeAgent agent, Router router, ShardPlan plan, Predicate<NodeInfo> isUseful) {
         this.agent = agent;
@@ -54,7 +55,7 @@ final class CandidateSearch {
     private void probeNext(Iterator<NodeInfo> candidates, Consumer<@Nullable NodeInfo> onFound, Runnable onExhausted) {
         while (candidates.hasNext()) {
             NodeInfo node = candidates.next();
-            if (isUseful.test(node) && probedIds.add(node.id())) {
+            if (isUseful.test(node) && probedNodes.add(node)) {
                 router.callNode(node, plan.getShardId(), new ClusterRequest.Ping(), PROBE_TIMEOUT_MS, response -> {
                     if (response instanceof Failure || !isUseful.test(node)) {
                         probeNext(candidates, onFound, onExhausted);
@@ -72,8 +73,7 @@ final class CandidateSearch {
         NodeInfo self = agent.getConfig().node();
         List<NodeInfo> nodes = new ArrayList<>();
         for (Topology.NodeEntry entry : router.getTopology().getSnapshot().getNodes()) {
-            if (entry.state() == Topology.NodeState.ACTIVE
-                    && !probedIds.contains(entry.info().id())) {
+            if (entry.state() == Topology.NodeState.ACTIVE && !probedNodes.contains(entry.info())) {
                 nodes.add(entry.info());
             }
         }
