@@ -9,6 +9,7 @@ import io.postrider.protocol.value.ValueMap;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.LimitExceededException;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -73,6 +74,12 @@ class ScriptCodecTest {
         SplittableRandom random = new SplittableRandom(seed);
         encoded[random.nextInt(encoded.length)] = (byte) random.nextInt(random.nextBoolean() ? 20 : 256);
         ValueDecoderFuzzer.fuzzerTestOneInput(encoded);
+    }
+
+    @Test
+    void decodersAgreeOnNullPropertiesAndOnAViewOutOfRange() {
+        ValueDecoderFuzzer.fuzzerTestOneInput(HexFormat.of().parseHex("190b0000"));
+        ValueDecoderFuzzer.fuzzerTestOneInput(HexFormat.of().parseHex("140002dc40090102"));
     }
 
     @Test

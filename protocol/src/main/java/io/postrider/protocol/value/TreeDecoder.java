@@ -86,6 +86,7 @@ final class TreeDecoder {
                 Values.checkDepth(depth + 1, Values.MAX_DEPTH);
                 reader.skipHeader();
                 Object owner = readValue(depth + 1);
+                ValueValidator.requireProperties(reader);
                 readValue(depth + 1);
                 yield owner;
             }

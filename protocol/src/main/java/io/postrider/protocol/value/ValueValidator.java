@@ -1,5 +1,6 @@
 package io.postrider.protocol.value;
 
+import io.postrider.protocol.codec.MalformedDataException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -34,7 +35,13 @@ final class ValueValidator {
             bufferSizes.add(-1);
         }
         switch (type) {
-            case ARRAY, SET, MAP, OBJECT, ERROR, WITH_PROPERTIES -> validateElements(reader.skipHeader(), depth + 1);
+            case ARRAY, SET, MAP, OBJECT, ERROR -> validateElements(reader.skipHeader(), depth + 1);
+            case WITH_PROPERTIES -> {
+                reader.skipHeader();
+                validateElements(1, depth + 1);
+                requireProperties(reader);
+                validateElements(1, depth + 1);
+            }
             case BYTES, TYPED_ARRAY -> {
                 bufferSizes.set(index, validateBinary(depth));
                 return bufferSizes.getInt(index);
@@ -52,6 +59,13 @@ final class ValueValidator {
             }
         }
         return -1;
+    }
+
+    static void requireProperties(ValueReader reader) {
+        if (reader.peekTag() != ValueTag.OBJECT) {
+            throw new MalformedDataException(
+                    "named properties have the tag " + reader.peekTag() + "; expected an object");
+        }
     }
 
     private int validateBinary(int depth) {

@@ -58,6 +58,7 @@ class ValuesTest {
                 "130b0100",
                 "1402000209010a",
                 "1402000080",
+                "190b0000",
                 "0b02801101"
             })
     void malformedValuesAreRefused(String hex) {

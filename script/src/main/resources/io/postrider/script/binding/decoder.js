@@ -27,12 +27,6 @@ function compileShape(keys) {
   return createFunction('decoder', 'depth', `return {${fields}}`);
 }
 
-/** @type {(owner: any, properties: object) => unknown} */
-function addProperties(owner, properties) {
-  for (const [key, value] of Object.entries(properties)) defineValue(owner, key, value);
-  return owner;
-}
-
 /** Decodes bodies and params. It skips attributes, and throws a TypeError or RangeError for invalid input. */
 export class Decoder extends ByteReader {
   /** @type {Map<number, any> | null} Objects by position. References are rare, so only a second pass records them. */
@@ -127,7 +121,7 @@ export class Decoder extends ByteReader {
         return this.readReference(start);
       case Tag.WITH_PROPERTIES:
         this.checkDepth(depth + 1);
-        return addProperties(this.readValue(depth + 1), this.readValue(depth + 1));
+        return this.readNamedProperties(this.readValue(depth + 1), depth + 1);
       case Tag.ATTRIBUTE:
         return this.readWithAttribute(depth);
       default:
@@ -169,6 +163,14 @@ export class Decoder extends ByteReader {
       else object[key] = this.readValue(depth);
     }
     return object;
+  }
+
+  /** @param {any} owner @param {number} depth */
+  readNamedProperties(owner, depth) {
+    const tag = this.bytes[this.position];
+    if (tag !== OBJECT) throw new TypeError(`named properties have the tag ${tag}; expected an object`);
+    for (const [key, value] of Object.entries(this.readValue(depth))) defineValue(owner, key, value);
+    return owner;
   }
 
   /** @param {unknown[]} array @param {number} count @param {number} depth */
@@ -227,7 +229,9 @@ export class Decoder extends ByteReader {
     const source = this.readValue(depth);
     const buffer = ArrayBuffer.isView(source) ? source.buffer : source;
     if (!(buffer instanceof ArrayBuffer)) throw new TypeError('view has no buffer');
-    return type === ArrayBuffer ? buffer : new type(buffer, byteOffset, elementCount);
+    // The constructor checks the range.
+    const view = new (type === ArrayBuffer ? Uint8Array : type)(buffer, byteOffset, elementCount);
+    return type === ArrayBuffer ? buffer : view;
   }
 
   /** @param {Error} error @param {number} depth */
