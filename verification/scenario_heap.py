@@ -142,6 +142,22 @@ class HeapScenario(SmallHeapTestCase):
         self.assertEqual(keys, [[f"key-{index}" for index in range(1, 101)]] * 2)
         self.assert_healthy()
 
+    def test_results_of_any_size_halt_no_node(self):
+        self.run_script(
+            """var large = defineGroup('large', { onMessage({ body }, { briefcase, params }) {
+                 briefcase.bytes = new Uint8Array(params.length).fill(body.index);
+               } });
+               createMailbox('huge', { ...target, groups: large, params: { length: 120 << 20 } });
+               var names = listNames('box', 20);
+               createMailboxes(names, { ...target, groups: large, params: { length: 20 << 20 } });
+               sendNumbered(['huge', ...names], 1)"""
+        )
+        self.assert_suspended("huge")
+        suspended = self.run_script("waitUntilHandled(names, { onSuspended: 'report' })")
+        self.assertTrue(8 <= len(suspended) <= 16, suspended)
+        self.assertTrue(all("heap" in group["error"]["message"] for group in suspended), suspended)
+        self.assert_other_mailboxes_serve()
+
 
 class OwnerShortageScenario(SmallHeapTestCase):
     """With three machines, all can have a shortage, and then the directory alone refuses every name."""

@@ -14,6 +14,7 @@ public final class HeapBudget {
     public static final int EVENT_BYTES = 16;
 
     private static final long MIN_BACKLOG_COUNT = 16;
+    private static final long MIN_COMMIT_WINDOW_BYTES = 64 << 10;
     private static final long UNLIMITED_HEAP_BYTES = 1L << 50;
 
     /** During a shortage, state may grow only while it is this many times smaller than the remaining allowance. */
@@ -27,6 +28,9 @@ public final class HeapBudget {
 
     /** Their dead letters, which do not drain and so must not use up the space of outboxes. */
     public final SharedQuota deadLetters = new SharedQuota();
+
+    /** The results above {@link #getLargeResultBytes}, from their admission until their commits apply. */
+    public final SharedQuota largeResults = new SharedQuota();
 
     private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
@@ -94,6 +98,25 @@ public final class HeapBudget {
     /** Returns the size above which the dead letters of one group must not grow. */
     public long getMaxDeadLetterBytes() {
         return deadLetters.computeShareBytes(maxHeapBytes / 32);
+    }
+
+    /** Returns the size of a shard's unapplied commits above which its handlers wait for the log. */
+    public long getCommitWindowBytes() {
+        return Math.max(MIN_COMMIT_WINDOW_BYTES, maxHeapBytes / 128);
+    }
+
+    /** Returns the size of results at which a batch ends. A single result above it needs {@link #tryReserveLargeResult}. */
+    public long getLargeResultBytes() {
+        return getCommitWindowBytes() / 2;
+    }
+
+    /** Adds {@code byteCount} to {@link #largeResults}, or returns false if earlier results must apply first. */
+    public synchronized boolean tryReserveLargeResult(long byteCount) {
+        if (largeResults.getUsedBytes() > getCommitWindowBytes()) {
+            return false;
+        }
+        largeResults.addUsedBytes(byteCount);
+        return true;
     }
 
     private long getMaxStateBytes() {

@@ -67,6 +67,9 @@ public final class Mailbox extends MailboxHotFields {
 
     public long chargedDeadLetterBytes;
 
+    /** The bytes that the leader's unapplied commits will add to the outbox. Not replicated. */
+    public long proposedEffectBytes;
+
     public Mailbox(long id, String name, MessageStore store) {
         super(id, store);
         this.name = name;

@@ -15,6 +15,10 @@ public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect
 
     /** Returns the approximate memory use. */
     public long getByteCount() {
+        return measureEffect(effect);
+    }
+
+    public static long measureEffect(Effect effect) {
         return OVERHEAD_BYTES
                 + switch (effect) {
                     case Effect.Send send -> send.body().length;

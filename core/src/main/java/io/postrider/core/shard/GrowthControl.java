@@ -79,9 +79,13 @@ final class GrowthControl {
         return reason == null ? null : "the group cannot have " + count + " timers: " + reason;
     }
 
-    /** A full outbox pauses all groups of its mailbox. Dead letters pause only the group that caused them. */
+    /**
+     * A full outbox pauses all groups of its mailbox. Dead letters pause only the group that caused them. Unapplied effects
+     * count here, but not for {@link #hasPausedGroup}, because such a pause ends by itself.
+     */
     boolean isPaused(Group group) {
-        return isOutboxFull(group.mailbox) || hasTooManyDeadLetters(group);
+        long outboxBytes = group.mailbox.getOutboxBytes() + group.mailbox.proposedEffectBytes;
+        return exceedsOutboxLimit(outboxBytes) || exceedsDeadLetterLimit(group, outboxBytes);
     }
 
     boolean hasPausedGroup(Mailbox mailbox) {
@@ -93,8 +97,10 @@ final class GrowthControl {
     String describePause(Mailbox mailbox) {
         for (Group group : mailbox.groups) {
             if (hasTooManyDeadLetters(group) && !isOutboxFull(mailbox)) {
-                return "the dead letters of group '" + group.getName() + "' have "
-                        + describeExcess(getDeadLetterBytes(group), budget.getMaxDeadLetterBytes());
+                return "the dead letters of group '" + group.getName()
+                        + (mailbox.getOutboxBytes() == 0 ? "' have " : "' and the outbox have ")
+                        + describeExcess(
+                                getDeadLetterBytes(group) + mailbox.getOutboxBytes(), budget.getMaxDeadLetterBytes());
             }
         }
         return "the outbox has " + describeExcess(mailbox.getOutboxBytes(), budget.getMaxOutboxBytes());
@@ -160,13 +166,21 @@ final class GrowthControl {
     }
 
     private boolean isOutboxFull(Mailbox mailbox) {
-        long byteCount = mailbox.getOutboxBytes();
+        return exceedsOutboxLimit(mailbox.getOutboxBytes());
+    }
+
+    private boolean exceedsOutboxLimit(long byteCount) {
         return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxOutboxBytes());
     }
 
     private boolean hasTooManyDeadLetters(Group group) {
+        return exceedsDeadLetterLimit(group, group.mailbox.getOutboxBytes());
+    }
+
+    /** Once a group has dead letters, everything in the outbox may become one too. */
+    private boolean exceedsDeadLetterLimit(Group group, long outboxBytes) {
         long byteCount = getDeadLetterBytes(group);
-        return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxDeadLetterBytes());
+        return byteCount > getLimitBytes(0) && byteCount + outboxBytes > getLimitBytes(budget.getMaxDeadLetterBytes());
     }
 
     private static long getDeadLetterBytes(Group group) {

@@ -1,10 +1,10 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
@@ -89,6 +89,13 @@ final class HandlerScheduler {
             group.commitTargetOffset = offset;
             schedule(group.mailbox);
         }
+    }
+
+    void onEntryApplied() {
+        if (leadership.pendingCommits.isFull()) {
+            dispatch.request();
+        }
+        leadership.pendingCommits.removeApplied();
     }
 
     void loadCode(List<GroupDefinition> definitions, Runnable onComplete) {
@@ -276,12 +283,9 @@ final class HandlerScheduler {
         }
         List<TimerChange> timerChanges =
                 group.hasLiveTimers() ? group.getLiveTimers().takeChanges() : List.of();
-        long byteCount = briefcase == null ? 0 : Briefcase.measureChange(briefcase);
-        for (int index = 0; index < effects.size(); index++) {
-            byteCount += effects.get(index) instanceof Effect.Send send
-                    ? 16 + send.mailbox().length() + send.body().length
-                    : 64;
-        }
+        long byteCount = CommitSizes.measureBriefcase(briefcase)
+                + CommitSizes.measureEffects(effects)
+                + 32L * timerChanges.size();
         Command commit = new Command.Commit(
                 allocateRunId(group),
                 handler,
@@ -290,13 +294,13 @@ final class HandlerScheduler {
                 effects,
                 timerChanges,
                 outboxes.mayDeliverLocally(group.mailbox, effects));
-        byteCount += 32L * timerChanges.size();
         if (effects.isEmpty() && !group.mailbox.watched) {
             leadership.entries.proposeLazily(commit, byteCount);
         } else {
             leadership.propose(commit, byteCount, null);
         }
 
+        leadership.pendingCommits.addCommit(group.mailbox, byteCount, effects);
         leadership.counters.commits++;
         if (!effects.isEmpty()) {
             leadership.counters.stages.startWait(

@@ -98,7 +98,9 @@ final class Lane {
 
     /** Returns the number of messages that the shard accepted after the start of the last completed round. */
     long getLagMessageCount() {
-        return running ? leadership.counters.acceptedMessages - servedMessageCount : 0;
+        return running || leadership.pendingCommits.isFull()
+                ? leadership.counters.acceptedMessages - servedMessageCount
+                : 0;
     }
 
     /** Returns whether the last batch's runs were short on average. */
@@ -135,7 +137,7 @@ final class Lane {
     }
 
     void submitBatch() {
-        if (running || paused) {
+        if (running || paused || leadership.pendingCommits.isFull()) {
             return;
         }
         batchStartNs = leadership.context.loop().getNanoTime();

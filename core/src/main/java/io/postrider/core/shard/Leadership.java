@@ -39,6 +39,7 @@ final class Leadership {
     final GrowthControl growth;
     final ShardClock clock;
     final EntryBuffer entries;
+    final PendingCommits pendingCommits;
     final CodeServer codes;
 
     private final Set<Call> calls = new LinkedHashSet<>();
@@ -67,6 +68,7 @@ final class Leadership {
         clock = new ShardClock(this, idleMs);
         growth = new GrowthControl(this);
         entries = new EntryBuffer(this);
+        pendingCommits = new PendingCommits(entries, growth.budget);
         codes = new CodeServer(context, log, state.codes, change -> propose(new Command.ChangeCodes(change)));
     }
 
@@ -169,6 +171,7 @@ final class Leadership {
     void endTerm() {
         ended = true;
         codes.stop();
+        pendingCommits.removeAll();
         List.copyOf(calls).forEach(Call::cancel);
     }
 }

@@ -108,6 +108,7 @@ final class ShardLeader implements ShardListener {
     }
 
     void onEntryApplied() {
+        scheduler.onEntryApplied();
         timers.onEntryApplied(leadership.state.clockMs);
     }
 

@@ -31,4 +31,18 @@ public record ReplicationSettings(
     /** Sizes at which a few KiB of entries exercise segment recycling, snapshots and reads from disk. */
     public static final ReplicationSettings TINY =
             new ReplicationSettings(32, 4 << 10, 16 << 10, 8 << 10, 2 << 10, 2 << 10, 16 << 10, 256 << 10, 300, 1200);
+
+    public ReplicationSettings limitCache(long maxBytes) {
+        return new ReplicationSettings(
+                blockBytes,
+                minSegmentBytes,
+                maxSegmentBytes,
+                snapshotLogBytes,
+                Math.min(cacheBytes, maxBytes),
+                frameBytes,
+                windowBytes,
+                reserveBytes,
+                heartbeatMs,
+                electionTimeoutMs);
+    }
 }

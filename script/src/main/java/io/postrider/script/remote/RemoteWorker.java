@@ -122,6 +122,7 @@ final class RemoteWorker implements HandlerWorker {
     private final class IsolateConnection implements LocalSocket.Listener {
         private final boolean ownsProcess;
         private final WorkerProcess process;
+        private final ResultAdmission admission = new ResultAdmission(loop);
         private final SlotTable slots = new SlotTable();
         private final RequestWriter requests = new RequestWriter(slots, location);
         private final ResultReader results = new ResultReader(slots, requests::unloadSlot);
@@ -168,6 +169,8 @@ final class RemoteWorker implements HandlerWorker {
                 isRunning = false;
                 suspectTaskIndex = -1;
                 completeBatch();
+                // The shard now counts the commit.
+                admission.releaseReservation();
                 return;
             }
             int taskIndex = input.readVarInt();
@@ -177,7 +180,9 @@ final class RemoteWorker implements HandlerWorker {
             }
             suspectTaskIndex = taskIndex;
             suspectCompletedCount = input.readVarInt();
-            if (frame == Frame.ABORTED) {
+            if (frame == Frame.LARGE_RESULT) {
+                admission.answerRequest(Objects.requireNonNull(socket), Integer.parseInt(input.readString()));
+            } else if (frame == Frame.ABORTED) {
                 suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
                 abortBatch(input.readString(), false);
             }
@@ -213,6 +218,7 @@ final class RemoteWorker implements HandlerWorker {
 
         void disconnect() {
             connection = null;
+            admission.releaseReservation();
             if (socket != null) {
                 socket.close();
             }

@@ -5,6 +5,7 @@ import io.postrider.script.resource.ClassArchive;
 import io.postrider.script.v8.WorkerMain;
 import io.postrider.script.v8.WorkerOptions;
 import io.postrider.script.v8.WorkerProtocol;
+import io.postrider.script.worker.HeapGuard;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -130,7 +131,8 @@ final class WorkerProcess {
                         libraryDirectory,
                         Math.clamp(NODE_HEAP_MIB / 3, 256, 2048),
                         Math.clamp(NODE_HEAP_MIB, 768, Integer.MAX_VALUE),
-                        limits)
+                        limits,
+                        HeapGuard.BUDGET.getLargeResultBytes())
                 .formatArguments());
         if (hasLowPriority) {
             command.addAll(0, List.of("nice", "-n", "5"));

@@ -18,14 +18,15 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The globals {@code host} and {@code limits}, which {@code binding/control.js} takes before handlers can see them. */
-record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener) {
-    void defineGlobals() throws JavetException {
+record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntFunction<String> resultAdmission) {
+    void defineGlobals(long largeResultBytes) throws JavetException {
         try (V8ValueObject host = isolate.runtime.createV8ValueObject();
                 V8ValueObject limitValues = isolate.runtime.createV8ValueObject()) {
-            for (String name : List.of("checkEffect", "announceTask", "encodeText", "decodeText")) {
+            for (String name : List.of("checkEffect", "announceTask", "admitResult", "encodeText", "decodeText")) {
                 IJavetDirectCallable.NoThisAndResult<JavetException> function = arguments -> {
                     String result = callFunction(name, arguments);
                     return result == null
@@ -43,6 +44,7 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener) {
             limitValues.setInteger("maxBriefcaseBytes", limits.maxBriefcaseBytes());
             limitValues.setInteger("handlerTimeoutMs", limits.handlerTimeoutMs());
             limitValues.setDouble("maxOutboxBytes", (double) limits.maxOutboxBytes());
+            limitValues.setDouble("largeResultBytes", (double) largeResultBytes);
             isolate.runtime.getGlobalObject().set("host", host, "limits", limitValues);
         }
     }
@@ -50,6 +52,7 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener) {
     private @Nullable String callFunction(String name, V8Value[] arguments) throws JavetException {
         return switch (name) {
             case "checkEffect" -> checkEffect(isolate.getOutput(arguments[0].asInt(), arguments[1].asInt()));
+            case "admitResult" -> resultAdmission.apply(arguments[0].asInt());
             case "encodeText" ->
                 new String(arguments[0].asString().getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
             case "decodeText" ->

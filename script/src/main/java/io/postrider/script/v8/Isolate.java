@@ -14,7 +14,6 @@ import com.caoccao.javet.values.reference.V8Module;
 import com.caoccao.javet.values.reference.V8ValueArrayBuffer;
 import com.caoccao.javet.values.reference.V8ValueFunction;
 import com.caoccao.javet.values.reference.V8ValueObject;
-import io.postrider.protocol.model.Limits;
 import io.postrider.script.resource.TextResources;
 import java.io.File;
 import java.nio.ByteBuffer;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** A V8 isolate that has loaded {@code binding/main.js}. V8 owns the buffers, so none may be used after {@link #close}. */
 final class Isolate implements AutoCloseable {
@@ -52,12 +52,13 @@ final class Isolate implements AutoCloseable {
     private ByteBuffer output = input;
     private int outputVersion = -1;
 
-    Isolate(Limits limits, Runnable taskListener) throws JavetException {
+    Isolate(WorkerOptions options, Runnable taskListener, IntFunction<String> resultAdmission) throws JavetException {
         runtime.allowEval(true);
         // A promise job would run outside any handler, so none ever runs.
         runtime.setMicrotasksPolicy(V8MicrotasksPolicy.Explicit);
         runtime.setV8ModuleResolver((_, name, _) -> loadModule(name));
-        new HostFunctions(this, limits, taskListener).defineGlobals();
+        new HostFunctions(this, options.limits(), taskListener, resultAdmission)
+                .defineGlobals(options.largeResultBytes());
         V8Module main = loadModule("./main.js");
         main.instantiate();
         main.evaluate(false);

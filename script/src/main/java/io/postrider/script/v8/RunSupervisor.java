@@ -109,6 +109,10 @@ final class RunSupervisor {
         sendFrame(Frame.PROGRESS, "");
     }
 
+    synchronized void reportLargeResult(int byteCount) {
+        sendFrame(Frame.LARGE_RESULT, Integer.toString(byteCount));
+    }
+
     /** Returns false if the thread has to be given up, because it ignores a termination. */
     synchronized boolean runTick() {
         if (!isBusy) {
@@ -199,13 +203,13 @@ final class RunSupervisor {
         return new Times(cpuNs, (collectionStartNs == 0 ? cpuNs : collectionStartNs) - collectionNs);
     }
 
-    private void sendFrame(Frame kind, String reason) {
+    private void sendFrame(Frame kind, String text) {
         ByteWriter frame = new ByteWriter();
         frame.writeInt(0);
         frame.writeByte(kind.ordinal());
         frame.writeVarInt(control.getWord(ControlBlock.TASK_INDEX));
         frame.writeVarInt(control.getWord(ControlBlock.COMPLETED_COUNT));
-        frame.writeString(reason);
+        frame.writeString(text);
         try {
             socket.write(ByteBuffer.wrap(frame.toByteArray())
                     .order(ByteOrder.LITTLE_ENDIAN)

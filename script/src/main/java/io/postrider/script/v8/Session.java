@@ -9,6 +9,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,7 @@ final class Session extends Thread {
     @Override
     public void run() {
         try (Isolate isolate = new Isolate(
-                        options.limits(),
-                        () -> Objects.requireNonNull(supervisor).reportProgress());
+                        options, () -> Objects.requireNonNull(supervisor).reportProgress(), this::requestAdmission);
                 socket) {
             socket.setOption(StandardSocketOptions.SO_SNDBUF, SEND_BUFFER_BYTES);
             RunSupervisor runs = new RunSupervisor(isolate, socket, options.maxHeapMib());
@@ -104,6 +104,19 @@ final class Session extends Thread {
             isolate.runtime.lowMemoryNotification();
         }
         return isolate.resumeBatch(stop.result(), stop.reason());
+    }
+
+    /** Waits until the node can receive a result of {@code byteCount} bytes. Returns the reason for a refusal, or "". */
+    private String requestAdmission(int byteCount) {
+        Objects.requireNonNull(supervisor).reportLargeResult(byteCount);
+        try {
+            readFully(header.clear().limit(Integer.BYTES));
+            ByteBuffer reason = ByteBuffer.allocate(header.getInt(0));
+            readFully(reason);
+            return StandardCharsets.UTF_8.decode(reason.flip()).toString();
+        } catch (IOException _) {
+            return "the node has closed the connection";
+        }
     }
 
     private void readFully(ByteBuffer buffer) throws IOException {

@@ -10,8 +10,15 @@ import java.util.stream.Stream;
  *
  * @param maxHeapMib the limit of each isolate's heap
  * @param maxResidentMib the limit of the process, which also covers the content of typed arrays
+ * @param largeResultBytes the size of results at which a batch ends, and above which the node must admit a single one
  */
-public record WorkerOptions(Path socketPath, Path libraryDirectory, int maxHeapMib, int maxResidentMib, Limits limits) {
+public record WorkerOptions(
+        Path socketPath,
+        Path libraryDirectory,
+        int maxHeapMib,
+        int maxResidentMib,
+        Limits limits,
+        long largeResultBytes) {
     public List<String> formatArguments() {
         return Stream.of(
                         socketPath,
@@ -23,7 +30,8 @@ public record WorkerOptions(Path socketPath, Path libraryDirectory, int maxHeapM
                         limits.maxNameBytes(),
                         limits.maxBriefcaseBytes(),
                         limits.handlerTimeoutMs(),
-                        limits.maxOutboxBytes())
+                        limits.maxOutboxBytes(),
+                        largeResultBytes)
                 .map(Object::toString)
                 .toList();
     }
@@ -43,6 +51,7 @@ public record WorkerOptions(Path socketPath, Path libraryDirectory, int maxHeapM
                 Path.of(arguments[1]),
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]),
-                limits);
+                limits,
+                Long.parseLong(arguments[10]));
     }
 }

@@ -60,6 +60,11 @@ public final class WorkerProtocol {
         PROGRESS,
         /** Like {@link #PROGRESS}, for a task whose code is slow. */
         SLOW_CODE,
+        /**
+         * Like {@link #PROGRESS}, followed by the size of the task's large result in decimal. The worker waits for an int32 length
+         * and that many bytes of UTF-8: the reason for a refusal, or none.
+         */
+        LARGE_RESULT,
         /** Like {@link #PROGRESS}, and a reason. The task has cost the isolate, and the connection ends. */
         ABORTED
     }

@@ -1,5 +1,7 @@
 package io.postrider.script.worker;
 
+import io.postrider.core.handler.CommitSizes;
+import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -9,6 +11,7 @@ import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,7 @@ final class BatchJob implements Job {
     private final Int2ObjectOpenHashMap<LoadFailure> loadFailures = new Int2ObjectOpenHashMap<>(0);
     private int taskIndex;
     private int completedCount;
+    private long resultBytes;
     private @Nullable LiveGroup runningGroup;
     /** The slot that is being loaded, or -1. */
     private int loadingSlot = -1;
@@ -148,6 +152,7 @@ final class BatchJob implements Job {
                                     failure.cause,
                                     workspace.formatStack(failure.cause, failure.definition)));
         } else if (isLate
+                || resultBytes > HeapGuard.BUDGET.getLargeResultBytes()
                 || (!batch.slowCodeHashes.isEmpty()
                         && batch.slowCodeHashes.contains(group.getDefinition().codeHash()))) {
             batch.results.add(new TaskResult.Deferred(taskIndex));
@@ -201,8 +206,9 @@ final class BatchJob implements Job {
                 || completedCount < task.runCount
                 || context.getEffects().needsCommit()) {
             BriefcaseChange change = group.commitBriefcase();
-            batch.results.add(new TaskResult.Committed(
-                    taskIndex, completedCount, change, context.getEffects().takeEffects()));
+            List<Effect> effects = context.getEffects().takeEffects();
+            resultBytes += CommitSizes.measureBriefcase(change) + CommitSizes.measureEffects(effects);
+            batch.results.add(new TaskResult.Committed(taskIndex, completedCount, change, effects));
             if (task.handler != Handler.MESSAGE && task.handler != Handler.TIMER) {
                 // These events reach idle mailboxes too, and the encoded briefcase is much smaller.
                 group.releaseBriefcase();

@@ -1,6 +1,7 @@
 package io.postrider.script.worker;
 
 import io.postrider.core.heap.HeapBudget;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link HeapBudget} of this process to its garbage collector and its briefcases. */
 public final class HeapGuard {
@@ -14,6 +15,9 @@ public final class HeapGuard {
     private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
     /** Limits the collections during a shortage to a twentieth of the time. */
     private static final int COLLECTION_INTERVAL_FACTOR = 20;
+
+    /** A follower holds the fragments of a log entry, the joined entry and the decoded commit. */
+    private static final int RESULT_COPY_COUNT = 3;
 
     private static volatile long nextSampleNanos = System.nanoTime();
     private static volatile long liveBytes;
@@ -31,6 +35,22 @@ public final class HeapGuard {
         }
     }
 
+    /** Returns null if the heap has space to commit a result of {@code byteCount} bytes, and otherwise the reason. */
+    public static synchronized @Nullable String checkResultSpace(long byteCount) {
+        long maxUsedBytes = COLLECTION_THRESHOLD_BYTES - RESULT_COPY_COUNT * byteCount;
+        if (HeapMeter.getUsedBytes() <= maxUsedBytes) {
+            return null;
+        }
+        if (liveBytes <= maxUsedBytes || System.nanoTime() - nextCollectionNanos >= 0) {
+            measureLiveBytes();
+        }
+        return liveBytes <= maxUsedBytes
+                ? null
+                : "the changes and effects of this run have " + byteCount
+                        + " bytes; the node's heap has space to commit "
+                        + Math.max(0, COLLECTION_THRESHOLD_BYTES - liveBytes) / RESULT_COPY_COUNT;
+    }
+
     private static long estimateLiveBytes() {
         if (System.nanoTime() - nextSampleNanos >= 0) {
             sampleHeap();
@@ -40,16 +60,20 @@ public final class HeapGuard {
 
     /** The usage after a young collection includes old garbage, so only a full collection can raise the estimate. */
     private static synchronized void sampleHeap() {
-        long startNanos = System.nanoTime();
         long retainedBytes = HeapMeter.readLastCollection().usedBytes();
         liveBytes = Math.min(liveBytes, retainedBytes);
         if (liveBytes > BUDGET.getMaxLiveBytes()
-                ? startNanos - nextCollectionNanos >= 0
+                ? System.nanoTime() - nextCollectionNanos >= 0
                 : retainedBytes > COLLECTION_THRESHOLD_BYTES) {
-            System.gc();
-            liveBytes = HeapMeter.readLastCollection().usedBytes();
-            nextCollectionNanos = startNanos + COLLECTION_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
+            measureLiveBytes();
         }
         nextSampleNanos = System.nanoTime() + SAMPLE_INTERVAL_NANOS;
+    }
+
+    private static void measureLiveBytes() {
+        long startNanos = System.nanoTime();
+        System.gc();
+        liveBytes = HeapMeter.readLastCollection().usedBytes();
+        nextCollectionNanos = startNanos + COLLECTION_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
     }
 }

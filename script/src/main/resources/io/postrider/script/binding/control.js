@@ -25,6 +25,7 @@ export const controlWords = words;
  * @type {{
  *   checkEffect(start: number, end: number): string | null,
  *   announceTask(): void,
+ *   admitResult(byteCount: number): string,
  *   encodeText(text: string): string,
  *   decodeText(binary: string, encoding: string, isFatal: boolean, isLast: boolean): string | null,
  * }}
@@ -34,7 +35,7 @@ export const host = Reflect.get(globalThis, 'host');
 /**
  * @type {{
  *   maxMessageBytes: number, maxNestingDepth: number, maxNameBytes: number, maxBriefcaseBytes: number,
- *   handlerTimeoutMs: number, maxOutboxBytes: number,
+ *   handlerTimeoutMs: number, maxOutboxBytes: number, largeResultBytes: number,
  * }}
  */
 export const limits = Reflect.get(globalThis, 'limits');

@@ -19,6 +19,7 @@ const BATCH_SLICE_COUNT = 2;
 const { TASK_INDEX, COMPLETED_COUNT, TIMEOUT_MS, CODE_ID, CODE_RUN_COUNT, TICK_COUNT, SLOW_CODE_ID } = Word;
 const { ATTACH, MESSAGE, TIMER } = Handler;
 const { RUNTIME, COMMIT } = Phase;
+const { largeResultBytes } = limits;
 const words = controlWords;
 const output = sharedOutput;
 const task = taskState;
@@ -113,6 +114,16 @@ function runTask(slot, taskPosition) {
     writeResult(Item.COMMITTED);
     slot.commitBriefcase();
   } else if (task.effectBytes > 0) writeResult(Item.UNCOMMITTED);
+  if (output.position - batch.resultsEnd > largeResultBytes) admitResult();
+}
+
+/** Waits until the node's heap has space for the result of the current task, or throws if the node refuses it. */
+function admitResult() {
+  beginStep(RUNTIME);
+  const startTick = words[TICK_COUNT];
+  const refusal = host.admitResult(output.position - batch.resultsEnd);
+  batch.reportedTick += words[TICK_COUNT] - startTick;
+  if (refusal !== '') throw new Refusal(refusal);
 }
 
 /** Empties the slot of the current task, and replaces its output by a result. @param {number} item @param {string} message @param {string} stack */
@@ -185,7 +196,9 @@ function runRemainingTasks() {
       if (slotIndex >= 0) writeResult(Item.EVICTED);
     } else if (
       taskIndex > batch.firstTaskIndex &&
-      (words[TICK_COUNT] >= batch.endTick || words[SLOW_CODE_ID] === slot.definition.code.id)
+      (words[TICK_COUNT] >= batch.endTick ||
+        words[SLOW_CODE_ID] === slot.definition.code.id ||
+        batch.resultsEnd > largeResultBytes)
     ) {
       writeResult(Item.DEFERRED);
     } else {

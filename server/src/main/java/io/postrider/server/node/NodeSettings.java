@@ -12,4 +12,9 @@ import io.postrider.replication.api.ReplicationSettings;
 public record NodeSettings(ShardSettings shard, ReplicationSettings replication, int repairDelayMs, int warmUpMs) {
     public static final NodeSettings DEFAULT =
             new NodeSettings(ShardSettings.DEFAULT, ReplicationSettings.DEFAULT, 5000, 500);
+
+    /** Unapplied entries may take four times the cache, and must fit in the heap that a shortage leaves free. */
+    public NodeSettings fitToHeap(long heapBytesPerLoop) {
+        return new NodeSettings(shard, replication.limitCache(heapBytesPerLoop / 32), repairDelayMs, warmUpMs);
+    }
 }

@@ -84,7 +84,8 @@ final class NodeProcess implements NodeMonitor {
                 cluster.listSeedNodes(),
                 cluster.failureDomain(),
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
-                settings,
+                settings.fitToHeap(Runtime.getRuntime().maxMemory()
+                        / directory.getIdentity().loopCount()),
                 cpuLoad::measureBusyPercent);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         List<LoopEnvironment> environments = createEnvironments(self, scripts);

@@ -172,14 +172,7 @@ class HeapLimitsTest {
     void timersOfUnappliedCommitsCountTowardTheLimit() {
         SendStream stream = scenario.openStream("rig");
         scenario.waitUntilHandled("rig");
-        // Handlers are much faster than the log, so several commits are in flight.
-        cluster.getHandlers().setFaults(new EngineFaults(0, 0, 0, 20));
-        cluster.getNetwork().addFilter((_, _, type, _, delivery) -> {
-            if (type == FrameType.REPLICATION) {
-                scenario.scheduler.scheduleMs(25, delivery);
-            }
-            return type != FrameType.REPLICATION;
-        });
+        delayReplication(0);
         setMessageHandler(run -> {
             for (int index = 0; index < 30; index++) {
                 run.emitEffect(
@@ -192,6 +185,41 @@ class HeapLimitsTest {
 
         assertThat(rig.state.groups[0].getTimers()).hasSize(90);
         assertThat(listReasons()).singleElement().asString().contains("suspended", "120 timers");
+    }
+
+    @Test
+    void effectsOfUnappliedCommitsCountTowardTheDeadLetterLimit() {
+        SendStream stream = scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        delayReplication(1);
+        setMessageHandler(run -> scenario.history.emitMessage(run, "missing", 1000));
+        scenario.sendMessages(stream, 2);
+        cluster.waitUntil(
+                "two sends have failed", () -> rig.state.getDeadLetters().size() == 2);
+
+        scenario.sendMessages(stream, 100);
+        scenario.scheduler.runFor(3000);
+
+        // The fourth is the first to exceed a 32nd of the heap.
+        assertThat(rig.state.getDeadLetters()).hasSizeBetween(3, 4);
+    }
+
+    @Test
+    void handlersWaitWhileTheCommitWindowIsFull() {
+        SendStream stream = scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        delayReplication(1);
+        List<Long> unappliedRunCounts = new ArrayList<>();
+        setMessageHandler(run -> {
+            unappliedRunCounts.add(run.getInvocation().message().offset() - rig.state.groups[0].cursor);
+            run.emitEffect(new Effect.Log(".".repeat(10_000)));
+        });
+
+        scenario.sendMessages(stream, 100);
+        scenario.waitUntilHandled("rig");
+
+        // The window has 64 KiB.
+        assertThat(unappliedRunCounts).hasSize(100).contains(6L).allMatch(count -> count <= 6);
     }
 
     @Test
@@ -214,6 +242,17 @@ class HeapLimitsTest {
                 .hasSizeLessThan(20)
                 .contains("session/0");
         assertThat(rig.state.getDeadLetters()).isEmpty();
+    }
+
+    /** Makes handlers much faster than the log, so that several commits are in flight. */
+    private void delayReplication(double partialCommitProbability) {
+        cluster.getHandlers().setFaults(new EngineFaults(0, partialCommitProbability, 0, 20));
+        cluster.getNetwork().addFilter((_, _, type, _, delivery) -> {
+            if (type == FrameType.REPLICATION) {
+                scenario.scheduler.scheduleMs(25, delivery);
+            }
+            return type != FrameType.REPLICATION;
+        });
     }
 
     private List<String> listReasons() {

@@ -1,0 +1,52 @@
+package io.postrider.script.remote;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.script.worker.HeapGuard;
+import io.postrider.transport.LocalSocket;
+import io.postrider.transport.TransportLoop;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps the large result of one connection in its worker process until this node's heap can hold it. */
+final class ResultAdmission {
+    private static final long RETRY_DELAY_MS = 5;
+
+    private final TransportLoop loop;
+    private Cancellable retry = Cancellable.NONE;
+    private long reservedBytes;
+
+    ResultAdmission(TransportLoop loop) {
+        this.loop = loop;
+    }
+
+    void answerRequest(LocalSocket socket, int byteCount) {
+        releaseReservation();
+        if (!HeapGuard.BUDGET.tryReserveLargeResult(byteCount)) {
+            retry = loop.schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> answerRequest(socket, byteCount));
+            return;
+        }
+        reservedBytes = byteCount;
+        String refusal = HeapGuard.checkResultSpace(byteCount);
+        if (refusal != null) {
+            releaseReservation();
+        }
+        byte[] reason = Objects.requireNonNullElse(refusal, "").getBytes(StandardCharsets.UTF_8);
+        ByteWriter length = new ByteWriter();
+        length.writeInt(reason.length);
+        socket.send(List.of(length.toSlice(), Slice.of(reason)));
+    }
+
+    /** Also abandons a request that is still waiting. */
+    void releaseReservation() {
+        retry.cancel();
+        retry = Cancellable.NONE;
+        if (reservedBytes != 0) {
+            HeapGuard.BUDGET.largeResults.addUsedBytes(-reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.protocol.model.Handler;
+import io.postrider.script.worker.HeapGuard;
+import java.lang.ref.Reference;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Results stay in the worker process until the node's heap can hold them. */
+class LargeResultTest {
+    private static final HeapBudget BUDGET = HeapGuard.BUDGET;
+    private static final int LARGE_BYTES = (int) BUDGET.getLargeResultBytes() + 1;
+
+    private final HandlerWorker worker = Fixtures.ENGINE.openWorker(false);
+
+    @AfterEach
+    void checkReservationsAndCloseWorker() {
+        long reservedBytes = CompletableFuture.supplyAsync(BUDGET.largeResults::getUsedBytes, Fixtures.LOOP::execute)
+                .join();
+        Fixtures.LOOP.execute(worker::close);
+        assertThat(reservedBytes).isZero();
+    }
+
+    @Test
+    void batchEndsWhenItsResultsAreLarge() {
+        assertThat(attachGroups(LARGE_BYTES * 2 / 3, LARGE_BYTES * 2 / 3, 1))
+                .hasExactlyElementsOfTypes(
+                        TaskResult.Committed.class, TaskResult.Committed.class, TaskResult.Deferred.class);
+    }
+
+    @Test
+    void largeResultWaitsUntilEarlierOnesHaveApplied() {
+        long earlierBytes = BUDGET.getCommitWindowBytes() + 1;
+        assertThat(BUDGET.tryReserveLargeResult(earlierBytes)).isTrue();
+        CompletableFuture<List<TaskResult>> results;
+        try {
+            assertThat(attachGroups(LARGE_BYTES / 2)).hasExactlyElementsOfTypes(TaskResult.Committed.class);
+            results = CompletableFuture.supplyAsync(() -> attachGroups(LARGE_BYTES));
+            assertThatThrownBy(() -> results.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        } finally {
+            BUDGET.largeResults.addUsedBytes(-earlierBytes);
+        }
+        assertThat(results.join()).hasExactlyElementsOfTypes(TaskResult.Committed.class);
+    }
+
+    @Test
+    void resultThatExceedsTheFreeHeapFailsOnlyItsOwnRun() {
+        int heapKib = (int) (Runtime.getRuntime().maxMemory() >> 10);
+        int byteCount = heapKib / 9 * 1024;
+        byte[][] liveData = new byte[heapKib / 100 * 54][1024];
+        List<TaskResult> results;
+        try {
+            results = attachGroups(byteCount, 1);
+        } finally {
+            Reference.reachabilityFence(liveData);
+        }
+
+        assertThat(results).hasExactlyElementsOfTypes(TaskResult.Failed.class, TaskResult.Committed.class);
+        assertThat(((TaskResult.Failed) results.getFirst()).message()).contains("the node's heap has space to commit");
+    }
+
+    /** Runs one batch, in which each group creates a briefcase of the given size. */
+    private List<TaskResult> attachGroups(int... byteCounts) {
+        WorkBatch batch = new WorkBatch();
+        batch.minTimeSliceMs = 60_000;
+        for (int slot = 0; slot < byteCounts.length; slot++) {
+            GroupDefinition definition = Fixtures.defineGroup(
+                    "{ createBriefcase: ({ length }) => ({ bytes: new Uint8Array(length) }), onMessage() {} }",
+                    Map.of("length", byteCounts[slot]),
+                    60_000);
+            batch.loads.add(new WorkBatch.Load(slot, "rig/" + slot, definition, null));
+            Fixtures.addTask(batch, slot, Handler.ATTACH, 1);
+        }
+        Fixtures.runBatch(worker, batch);
+        return batch.results;
+    }
+}
