@@ -96,6 +96,47 @@ and a message on a running cluster. Each came back with equal JSON or was refuse
 `duplicates` again reported no repeated logic among its 40 largest pairs, or among the identical ones of the first 200.
 `RecentRefusals`, `RecentCache` and `Locator` share only a three-line eviction, with different orders or locking, and stay separate.
 
+## Sixth reading: V8, format 2 and references
+
+A model that had written none of them read the adapters of the libraries added since `031e356`, and fuzzed the new decoders.
+It found no mismatch with a library. The faults were in our own traversals.
+
+| Library | Read | Result |
+|---|---|---|
+| Javet 6.0.5, Java | `V8Runtime`, `V8Host`, `JavetLibLoader` | Only primitives cross per request, so no handle accumulates, and `close` releases the rest. `terminateExecution` needs no isolate lock and excludes `close`. The heap callback is registered once; a second registration would abort. Nothing is extracted or purged at run time. |
+| Javet, JNI | The first half of `javet_jni_core_v8.cpp`, and `javet_exceptions.cpp`, from earlier versions | Cancelling a termination takes no lock. A Java exception in a host function becomes a JavaScript `Error`. |
+| Closure Compiler | `jdeps` on the parser package | It needs only Guava and one annotation, so the other exclusions are safe. |
+
+| Finding | Found by | Fix | Test |
+|---|---|---|---|
+| A create with cyclic params overflowed the event loop's stack in `SpecHash`, which halts a node. | Reading, then random requests | Params with references are hashed and compared as bytes. | `RandomRequestTest`, `StoredDataFuzzTest` |
+| Java copied a buffer for each view, without limit in a cyclic value or in nested views. | Reading | Copies have the limit of references. | `ReferenceLimitsTest` |
+| JSON repeated a buffer of a cyclic value without limit, and followed a chain of references to any depth. | Reading | The same limit, and 256 levels | The same |
+| A circular list of briefcase pages would fill the heap. | Reading | A page is read once. | The same |
+| In format 2, one byte decodes to about 70, so a device's 9 MiB frame could take 600 MiB. | Calculation | The role limits the list elements of a request. | `CodecTest` |
+| A malformed frame from a worker would halt the node, and results for more runs than the task had were accepted. | Reading | The node discards the results and the isolate. | `ResultReaderFuzzTest`; none for the discarded isolate |
+| The value decoders disagreed on named properties that are no object, and on the range of a view of type `ArrayBuffer`. | Jazzer | All refuse both. | `ScriptCodecTest` |
+
+Jazzer ran after the other fixes, and found only the last. Its inputs had at most 4 KiB, too small to show amplification.
+
+| Jazzer target | Inputs | Seconds |
+|---|---|---|
+| `StoredDataFuzzTest`: five stored types in formats 1 and 2, pages, params | 605,435 | 81 |
+| `WireFuzzTest`'s check, and JSON to values | 57,263 | 71 |
+| `ResultReaderFuzzTest` | 4,324,290 | 51 |
+| `ValueDecoderFuzzer` | 177,324 | 122 |
+| `ParsedSource.parse` | 115,932 | 51 |
+
+`RandomRequestTest` passed 40 seeds of 4,000 requests from a device and an operator, sent directly and through relays.
+
+Not covered:
+
+- V8's source and flags, uPlot, Playwright and Guava were not read.
+- The binding's page decoder and request reader were not fuzzed. They run in the worker, on bytes from its node.
+- `TokenSigner` was only read: it checks the signature before it decodes. Requests with the node role were not generated.
+- The node trusts the length of a worker's frame, up to 2 GiB, and the briefcase bytes in it.
+- HTTP reports a value that exceeds an expansion limit as `INTERNAL`, with the cause, and fails the whole page of messages.
+
 ## Left as it is
 
 - `RunMonitor` ends a run with a release store and then reads the stop request, which the processor may reorder. A Java run that

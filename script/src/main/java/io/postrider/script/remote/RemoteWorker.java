@@ -6,6 +6,8 @@ import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
@@ -17,13 +19,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs batches in an isolate of a worker process. The event loop itself writes and reads the socket, so a batch costs two
  * thread switches. If the isolate is lost, its tasks are evicted, and the next batch connects to a new one.
  */
 final class RemoteWorker implements HandlerWorker {
-    private static final Frame[] FRAMES = Frame.values();
+    private static final Logger LOGGER = LoggerFactory.getLogger(RemoteWorker.class);
+    private static final Codec<Frame> FRAME_CODEC = Codec.of(Frame.class);
     private static final long RESTART_DELAY_MS = 1000;
     /** A busy worker reports its progress every second. */
     private static final int MAX_SILENT_SECONDS = 10;
@@ -161,31 +166,47 @@ final class RemoteWorker implements HandlerWorker {
             }
             silentSeconds = 0;
             WorkBatch batch = submissions.element().batch;
-            ByteReader input = new ByteReader(bytes);
-            Frame frame = FRAMES[input.readByte()];
+            Runnable reaction;
+            try {
+                reaction = readFrame(new ByteReader(bytes), batch);
+            } catch (MalformedDataException | NumberFormatException exception) {
+                LOGGER.error("Discarding an isolate that sent a malformed frame", exception);
+                reaction = this::onClose;
+            }
+            reaction.run();
+        }
+
+        /** Returns the node's reaction, whose own exceptions must not be blamed on the worker. */
+        private Runnable readFrame(ByteReader input, WorkBatch batch) {
+            Frame frame = FRAME_CODEC.read(input);
             if (frame == Frame.RESULTS) {
                 batch.runTimeMs = input.readInt();
                 results.readResults(input, batch);
                 isRunning = false;
                 suspectTaskIndex = -1;
-                completeBatch();
-                // The shard now counts the commit.
-                admission.releaseReservation();
-                return;
+                return () -> {
+                    completeBatch();
+                    // The shard now counts the commit.
+                    admission.releaseReservation();
+                };
             }
             int taskIndex = input.readVarInt();
             if (frame == Frame.SLOW_CODE) {
                 addCodeHash(batch, taskIndex, batch.slowCodeHashes);
-                return;
+                return () -> {};
             }
             suspectTaskIndex = taskIndex;
-            suspectCompletedCount = input.readVarInt();
+            suspectCompletedCount = Math.max(0, input.readVarInt());
             if (frame == Frame.LARGE_RESULT) {
-                admission.answerRequest(Objects.requireNonNull(socket), Integer.parseInt(input.readString()));
-            } else if (frame == Frame.ABORTED) {
-                suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
-                abortBatch(input.readString(), false);
+                int byteCount = Integer.parseInt(input.readString());
+                return () -> admission.answerRequest(Objects.requireNonNull(socket), byteCount);
             }
+            if (frame == Frame.ABORTED) {
+                suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
+                String reason = input.readString();
+                return () -> abortBatch(reason, false);
+            }
+            return () -> {};
         }
 
         @Override
