@@ -45,6 +45,42 @@ Repair is timed in [rebalancing.md](rebalancing.md), and tokens in [owners-and-t
 
 The summary for 2,000 nodes and the page for 600 machines were tested with generated reports, not with such clusters.
 
+## A second trial, from the manual
+
+`benchmarks/maintenance.js` suspends one of two groups in every mailbox, repairs them, and checks that only that group saw each replay. It and the
+commands below ran on three local nodes with heaps of 2 GiB. These are single runs on 26 shared cores with a load average of 50 to 160.
+
+| | 20,000 mailboxes | 200,000 |
+|---|---|---|
+| `status` with every mailbox suspended, with its JVM's start; three `/v1/status` | 1.4 s; 89-408 ms | 2.2 s; 65-596 ms |
+| `listSuspendedGroups` with the messages: one mailbox; all | 0.2 s; 2.3 s | 0.3 s; 7.0 s |
+| `resumeGroup` with `skip`; `listDeadLetters` | 0.4 s; 1.4 s | 2.2 s; 6.7 s |
+| `setParams`, different for each | 2.6 s | 8.0 s |
+| `replayDeadLetters`; then until handled | 0.6 s; 0.3 s | 4.2 s; 2.9 s |
+| `logs 'rig/*' --no-follow`, one line each, with its JVM's start | 2.7 s | 6.2 s |
+| One token per mailbox: issue; list; revoke | 5.8 s; 1.2 s; 0.8 s | 9.1 s; 3.2 s; 2.9 s |
+| Python `get_last_sequences`: 5,000; all | 2.0 s; 5.7 s | 2.9 s; 41 s |
+| 1,000 moves by a policy limited to 3,000 a minute, after its script exited | 20 s | 21 s |
+| `planMoves`; with the busiest site down, which it omitted | Not run | 1.2 s; 3.9 s |
+| The dashboard shows: the one late rig; a killed machine; that its node froze | Not run | 0.8 s; 2.4 s; 6.4 s |
+
+`get_last_sequences` is the slowest: it opens a channel at each mailbox, with one request in flight. With the operator token at a lower load, 5,000 took
+0.9 s and 50,000 took 5.5 s.
+
+With 20,000 watchdogs of 20 s and no `onFailover`, a restart of 25 s raised no alarm. A `tail` of 2,000 mailboxes printed each of their 24,000
+messages once and in order through that restart.
+
+The plots joined two collections that were minutes apart, and so showed a lag that fell steadily from 30 s while it was 0. They now have a gap there.
+
+## Globs in `logs` and `tail`
+
+| Command | Option | Result |
+|---|---|---|
+| `logs` | The existing long poll, for each mailbox | Four requests a second each, or 800,000 for the fleet (calculated). Not built. |
+| | Reads that never wait, so that 1,000 share a request | Chosen. Following a glob repeats the scan, and following a name polls every 100 ms. |
+| `tail` | A temporary subscription for each mailbox | Chosen, with a limit of 2,000. Each has its own long poll and logs its acknowledgements. No larger number was tried. |
+| | One subscription for each shard | It needs a hook on the message path. Not built. |
+
 ## Cost on the message path
 
 `bench campaign` with 20,000 mailboxes at 200,000 messages/s, with three nodes and the generator on six cores, interleaved with the parent commit.

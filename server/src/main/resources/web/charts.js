@@ -6,6 +6,8 @@ const COLORS = ['#2f7ed8', '#d9822b', '#2a9d6f', '#a05cc8'];
 const AXIS_STYLE = { stroke: '#808a96', grid: { stroke: '#808a9630', width: 1 }, ticks: { show: false } };
 const HEIGHT = 150;
 const MIN_SPAN_SECONDS = 60;
+/** Exceeds the interval between the collections of 2,000 nodes. */
+const MAX_SAMPLE_INTERVAL_MS = 30_000;
 const formatCompact = new Intl.NumberFormat('en-US', { notation: 'compact', maximumFractionDigits: 1 }).format;
 const container = createElement('aside', { className: 'wide charts' });
 
@@ -52,11 +54,23 @@ function addChart(title, series, formatValue, formatTick = formatValue) {
   new ResizeObserver(([{ contentRect }]) => plot.setSize({ width: contentRect.width || 300, height: HEIGHT })).observe(
     section,
   );
-  return (/** @type {any[]} */ samples) =>
-    plot.setData([
-      samples.map((sample) => sample.timeMs / 1000),
-      ...Object.values(series).map((getValue) => samples.map(getValue)),
-    ]);
+  return (/** @type {any[]} */ samples) => plot.setData(buildColumns(samples, Object.values(series)));
+}
+
+/**
+ * Returns the times and each series' values. A null interrupts the lines where nothing was collected.
+ * @param {any[]} samples @param {((sample: any) => number | null)[]} valueGetters
+ */
+export function buildColumns(samples, valueGetters) {
+  const rows = samples.flatMap((sample, index) =>
+    index > 0 && sample.timeMs - samples[index - 1].timeMs > MAX_SAMPLE_INTERVAL_MS
+      ? [{ timeMs: sample.timeMs - 1000, isGap: true }, sample]
+      : [sample],
+  );
+  return [
+    rows.map((row) => row.timeMs / 1000),
+    ...valueGetters.map((getValue) => rows.map((row) => (row.isGap ? null : getValue(row)))),
+  ];
 }
 
 /** @param {string} stage */

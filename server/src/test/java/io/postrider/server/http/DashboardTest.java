@@ -183,6 +183,19 @@ class DashboardTest {
     }
 
     @Test
+    void plotsDoNotInterpolateAcrossAPeriodWithoutSamples() {
+        page.navigate(url + "/#token=" + token);
+        Object columns = page.evaluate("""
+                async () => {
+                  const { buildColumns } = await import('/charts.js');
+                  const samples = [0, 13_000, 200_000].map((timeMs, ageMs) => ({ timeMs, ageMs }));
+                  return JSON.stringify(buildColumns(samples, [(sample) => sample.ageMs]));
+                }""");
+
+        Assertions.assertThat(columns).isEqualTo("[[0,13,199,200],[0,1,null,2]]");
+    }
+
+    @Test
     void staleDataIsNeverHealthy() {
         serveOverview(-1, false);
         page.navigate(url + "/#token=" + token);
