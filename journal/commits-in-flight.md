@@ -29,6 +29,12 @@ A second dump had 142 MiB of briefcases. A shortage starts at 85% of the heap, a
 The last change is the fix for 12.8 MB of dead letters at a limit of 8.4 MB. In `HeapLimitsTest`, with a slow log and space for four dead
 letters, the old scheduler made 102. The other changes were only run together, and their effect on throughput was not measured.
 
+The same load with a Java handler still had an `OutOfMemoryError` in three of three runs: several threads encoded whole briefcases at
+once, and each thread's validating reader retained its last one. The encoder now checks the free heap as it writes, and none of five runs
+had one. Two of those made dead letters, probably because a failed run freed enough heap to end the shortage before the scheduler saw the
+failure. Any refusal during a batch now postpones its failures. Six more runs had no halt and no dead letter, but one logged an
+`OutOfMemoryError` that the node survived. Java runs and encoders on several threads still allocate at once, without a reservation.
+
 | Rejected without building it | Reason |
 |---|---|
 | End a task when its briefcase has grown | The size is known only after encoding. |

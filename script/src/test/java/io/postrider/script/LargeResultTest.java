@@ -8,9 +8,11 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.script.worker.HeapGuard;
 import java.lang.ref.Reference;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,10 @@ class LargeResultTest {
         long reservedBytes = CompletableFuture.supplyAsync(BUDGET.largeResults::getUsedBytes, Fixtures.LOOP::execute)
                 .join();
         Fixtures.LOOP.execute(worker::close);
+        // A shortage must not affect the next test in this JVM.
+        for (int count = 0; count < 100 && BUDGET.checkSpace() != null; count++) {
+            System.gc();
+        }
         assertThat(reservedBytes).isZero();
     }
 
@@ -70,6 +76,30 @@ class LargeResultTest {
 
         assertThat(results).hasExactlyElementsOfTypes(TaskResult.Failed.class, TaskResult.Committed.class);
         assertThat(((TaskResult.Failed) results.getFirst()).message()).contains("the node's heap has space to commit");
+    }
+
+    @Test
+    void javaBriefcaseThatExceedsTheFreeHeapFailsWhileItIsEncoded() {
+        String source = """
+                import io.postrider.protocol.handler.*;
+                import java.util.*;
+                public class Growing implements HandlerGroup<Map<String, Object>> {
+                    public Map<String, Object> createBriefcase(Object params) { return new LinkedHashMap<>(); }
+                    public void onMessage(HandlerMessage message, HandlerContext<Map<String, Object>> context) {
+                        context.getBriefcase().put("lines", new ArrayList<>(Collections.nCopies(2000, ".".repeat(100_000))));
+                    }
+                }""";
+        GroupCode code =
+                new GroupCode(GroupCode.Language.JAVA_SOURCE, source.getBytes(StandardCharsets.UTF_8), "Growing", -1);
+        byte[][] liveData = new byte[(int) (Runtime.getRuntime().maxMemory() >> 10) / 100 * 70][1024];
+        try (TestGroup group = new TestGroup(Fixtures.defineGroup(code, Map.of(), 60_000))) {
+            assertThat(group.handle(0))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failed -> assertThat(failed.message()).contains("the node's heap has no space to copy it"));
+        } finally {
+            Reference.reachabilityFence(liveData);
+        }
     }
 
     /** Runs one batch, in which each group creates a briefcase of the given size. */

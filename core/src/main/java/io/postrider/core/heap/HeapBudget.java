@@ -2,6 +2,7 @@ package io.postrider.core.heap;
 
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class HeapBudget {
     /** The results above {@link #getLargeResultBytes}, from their admission until their commits apply. */
     public final SharedQuota largeResults = new SharedQuota();
 
+    private final AtomicLong refusalCount = new AtomicLong();
     private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
 
@@ -75,9 +77,22 @@ public final class HeapBudget {
         if (byteCount > Math.max(previousByteCount, getMaxStateBytes())) {
             return "the limit on this node is " + getMaxStateBytes() + " bytes, a fifth of its heap";
         }
-        return byteCount == previousByteCount || !detectShortage() || takeAllowance(previousByteCount, byteCount)
-                ? null
-                : describeShortage();
+        if (byteCount == previousByteCount || !detectShortage() || takeAllowance(previousByteCount, byteCount)) {
+            return null;
+        }
+        recordRefusal(byteCount);
+        return describeShortage();
+    }
+
+    /** Counts the refusal of a value of {@code byteCount} bytes, unless it is too large even for an empty heap. */
+    public void recordRefusal(long byteCount) {
+        if (byteCount <= getMaxStateBytes()) {
+            refusalCount.incrementAndGet();
+        }
+    }
+
+    public long getRefusalCount() {
+        return refusalCount.get();
     }
 
     /**

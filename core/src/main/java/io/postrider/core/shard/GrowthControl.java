@@ -114,10 +114,13 @@ final class GrowthControl {
         }
     }
 
-    /** Pauses a group that would skip its failed event during a shortage, which may be the failure's only cause. */
-    boolean postponeFailure(Group group) {
-        group.awaitsHeapSpace =
-                group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER && budget.checkSpace() != null;
+    /**
+     * Pauses a group that would skip its failed event during a shortage, which may be the failure's only cause. A refusal since
+     * the start of its batch counts too, because the failure itself can free enough heap to end the shortage.
+     */
+    boolean postponeFailure(Group group, long startRefusalCount) {
+        group.awaitsHeapSpace = group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER
+                && (budget.getRefusalCount() != startRefusalCount || budget.checkSpace() != null);
         if (group.awaitsHeapSpace) {
             pausedMailboxes.put(group.mailbox.id, group.mailbox);
             pauseCheck.request();

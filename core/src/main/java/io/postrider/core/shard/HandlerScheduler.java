@@ -314,7 +314,7 @@ final class HandlerScheduler {
         boolean isEncodingFailure = failed.completedCount() == task.runCount;
         int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
         if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
-            if (!leadership.growth.postponeFailure(group)) {
+            if (!leadership.growth.postponeFailure(group, lane.batchStartRefusalCount)) {
                 proposeFailure(group, task.handler, failed);
             }
             leadership.counters.handlerFailures++;

@@ -42,6 +42,7 @@ final class Lane {
     List<Group> taskGroups = new ArrayList<>();
 
     long batchStartMs;
+    long batchStartRefusalCount;
 
     private final Leadership leadership;
     private final Function<Group, Lane> laneSelector;
@@ -163,6 +164,7 @@ final class Lane {
         pendingUnloads.clear();
         running = true;
         batchStartMs = leadership.getMonotonicMs();
+        batchStartRefusalCount = leadership.growth.budget.getRefusalCount();
         getOrOpenWorker().submit(batch, this::completeBatch);
     }
 

@@ -1,10 +1,12 @@
 package io.postrider.script.jvm;
 
+import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.Values;
+import io.postrider.script.worker.HeapGuard;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -35,6 +37,7 @@ final class BriefcaseCodec {
     }
 
     Object decode(BriefcaseChange stored, Function<ValueReader, Object> read) {
+        HeapGuard.checkCodecSpace(Briefcase.measureChange(stored));
         byte[] value = Values.encodeBriefcase(stored);
         return reader.readBriefcase(value, TypeHint.collectHints(stored, value.length), read);
     }

@@ -4,6 +4,7 @@ import io.postrider.protocol.value.ValueMap;
 import io.postrider.protocol.value.ValueWriter;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.jvm.TypeHint.Kind;
+import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -29,6 +30,7 @@ final class BriefcaseWriter extends ValueWriter {
 
     private final IdentityHashMap<Object, Occurrence> firstOccurrences = new IdentityHashMap<>(2);
     private int aliasCount;
+    private long nextHeapCheckPosition = HeapGuard.BUDGET.getLargeResultBytes();
 
     private record Occurrence(int position, int hintIndex) {}
 
@@ -61,11 +63,16 @@ final class BriefcaseWriter extends ValueWriter {
             throw new LimitExceededException(
                     "briefcase has at least " + getPosition() + " bytes; maxBriefcaseBytes is " + maxByteCount);
         }
+        if (getPosition() > nextHeapCheckPosition) {
+            HeapGuard.checkCodecSpace(getPosition());
+            nextHeapCheckPosition = getPosition() + HeapGuard.BUDGET.getLargeResultBytes();
+        }
     }
 
     private void writeNested(@Nullable Object value, int depth) {
         if (value == null || Scalars.isScalar(value)) {
             writeLeaf(value);
+            checkSize();
         } else {
             writeObject(value, false, depth + 1);
         }

@@ -3,6 +3,7 @@ package io.postrider.script.jvm;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.handler.HandlerContext;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
@@ -126,6 +127,8 @@ final class JavaContext implements HandlerContext<Object> {
     /** Uses its own reader, because the handler may be in the middle of a body. */
     void validateValue(byte[] value) {
         validationReader.reset(value).validateRemaining(limits.maxNestingDepth());
+        // The reader would retain a copy of the last briefcase.
+        validationReader.reset(Slice.EMPTY);
     }
 
     private void addEffect(Effect effect) {

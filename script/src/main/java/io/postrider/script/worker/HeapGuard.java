@@ -36,19 +36,35 @@ public final class HeapGuard {
     }
 
     /** Returns null if the heap has space to commit a result of {@code byteCount} bytes, and otherwise the reason. */
-    public static synchronized @Nullable String checkResultSpace(long byteCount) {
-        long maxUsedBytes = COLLECTION_THRESHOLD_BYTES - RESULT_COPY_COUNT * byteCount;
-        if (HeapMeter.getUsedBytes() <= maxUsedBytes) {
-            return null;
-        }
-        if (liveBytes <= maxUsedBytes || System.nanoTime() - nextCollectionNanos >= 0) {
-            measureLiveBytes();
-        }
-        return liveBytes <= maxUsedBytes
+    public static @Nullable String checkResultSpace(long byteCount) {
+        return hasSpace(RESULT_COPY_COUNT, byteCount)
                 ? null
                 : "the changes and effects of this run have " + byteCount
                         + " bytes; the node's heap has space to commit "
                         + Math.max(0, COLLECTION_THRESHOLD_BYTES - liveBytes) / RESULT_COPY_COUNT;
+    }
+
+    /** Throws {@link LimitExceededException} unless two more copies of a large Java briefcase fit in the heap. */
+    public static void checkCodecSpace(long byteCount) {
+        if (byteCount > BUDGET.getLargeResultBytes() && !hasSpace(2, byteCount)) {
+            throw new LimitExceededException(
+                    "briefcase has at least " + byteCount + " bytes; the node's heap has no space to copy it");
+        }
+    }
+
+    private static synchronized boolean hasSpace(int copyCount, long byteCount) {
+        long maxUsedBytes = COLLECTION_THRESHOLD_BYTES - copyCount * byteCount;
+        if (HeapMeter.getUsedBytes() <= maxUsedBytes) {
+            return true;
+        }
+        if (liveBytes <= maxUsedBytes || System.nanoTime() - nextCollectionNanos >= 0) {
+            measureLiveBytes();
+        }
+        if (liveBytes <= maxUsedBytes) {
+            return true;
+        }
+        BUDGET.recordRefusal(byteCount);
+        return false;
     }
 
     private static long estimateLiveBytes() {

@@ -129,6 +129,28 @@ class HeapLimitsTest {
     }
 
     @Test
+    void refusalWithoutAShortageTurnsNoMessageIntoADeadLetter() {
+        MailboxHistory skipping = scenario.createMailbox("skipping", scenario.getMachine(0));
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("skipping"),
+                HandlerRuntime.defineGroup("check", "version 1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER)));
+        HeapBudget budget =
+                cluster.findLeader(skipping.shardId).getNode().getPages().getHeapBudget();
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null && budget.getRefusalCount() < 5) {
+                budget.recordRefusal(1);
+                run.throwError("the node's heap has no space");
+            }
+        });
+
+        scenario.sendMessages(scenario.openStream("skipping"), 1);
+        scenario.waitUntilHandled("skipping");
+
+        assertThat(budget.getRefusalCount()).isEqualTo(5);
+        assertThat(skipping.state.getDeadLetters()).isEmpty();
+    }
+
+    @Test
     void groupsPauseWhileOtherOutboxesFillTheQuotaAndThenResume() {
         MailboxHistory failing = scenario.createMailbox("failing", scenario.getMachine(0), "check");
         cluster.getHandlers().setBehavior(run -> {
