@@ -395,3 +395,78 @@ With the tighter checks below, both seeds and the first 50,000 from 1,000,000 pa
 | `scenario_heap`, the shortage | `CreationShortageTest` checks the bound of one second, with a shortage that cannot end by itself. |
 | `HandlingChecker` | Unchanged. The first version rejected a documented failure, and the present one needs independent evidence for each refusal. |
 | `DiskFaultsTest`, blocked batches | With larger state records the disks had enough spare segments, so one never refused a write. They now refuse overwrites too. The assertions are unchanged. |
+
+## Eighth pass: verdicts and format 2
+
+Another model that had written none of the code added checks of verdicts: watchdogs, commit timing, calls that could hide a
+loss, and faulty handlers. The new faults are a slow, a cloned and a replaced machine, and killed workers. All runs had four local
+nodes on shared cores, at load averages of 20 to 160, so their waits are not measurements.
+
+| Commit | Seconds | Faults | Messages | Moves | Violations |
+|---|---|---|---|---|---|
+| ec364b4 | 200 | 4 | 42,696 | 1,650 | 14 false alarms behind relays (L), 1 of `availability` |
+| Shortly before f213ca5 | 190 | 3 | 14,973 | 1,088 | 10 false alarms (L, Q), 2 of `availability`, a refused drain (P) |
+| b00a48f | 560 | 18 | | | A client exited with R, so the history has no end. The watchdogs were read afterwards: 22 false alarms (Q). |
+| b177d34 | 330 | 4 | 94,315 | 2,846 | 13 false alarms (Q), 5 of `availability` |
+| 0cc976fe | 560 | 14 | 189,709 | 7,990 | 30 false alarms (Q), 3 of `availability` |
+
+One more run was discarded because the host ran out of memory. No completed run lost, repeated or reordered a message. The last had
+154 rounds of commit timing, 213 of cleanup and 62 of faulty handlers, all correct, and each of the 36 silent devices raised its alarm.
+
+In the last two runs, each violation of `availability` was a killed script sender that needed 14 to 21 s to make its first call on the mailbox. The
+check is unchanged, and has not passed in this pass: it needs idle cores for the clients.
+
+Of the scenarios, 28 of 29 passed at ec364b4 (U), 27 of 29 at b00a48f (S, T), and 30 of 30 at 0cc976fe.
+
+### Findings
+
+| | Finding | Resolution |
+|---|---|---|
+| K | A real silence of 2.1 s raised no alarm of a 1 s watchdog if the owner paused for 0.3 s. The timer's wait outlasted the silence. | Fixed for a mailbox's only sender, without HTTP. Open otherwise. |
+| L | While a worker restarted, also because of another group's handler, its relays stalled and watchdogs downstream raised alarms. | Fixed |
+| M | Simulator seed 150: an attach applied, the mailbox was recreated, and the retry reported `notApplied`. | Fixed according to its author; not rerun here |
+| N | A device acknowledged an operator's subscription before its first poll. A first subscriber's acknowledgement took messages from the first group. | Fixed |
+| O | A move dropped a named property of a large typed array. | Fixed. A value that cannot be stored still fails only if a commit sees it. |
+| P | Another cluster took a drained node's port. `cluster start` accepted the retired node as running, and Python failed for good on that seed. | Python is fixed. `cluster start` after a drain was not checked again. |
+| Q | Python devices look silent while a mailbox of their sender has no quorum, and once did during a clone. So does any device whose relay is away for over 30 s. | Open |
+| R | After a worker was killed, a correct controller answered `VETOED`. | Fixed in 00ce150; one later fault of that kind passed. |
+| S | Nodes with a 256 MiB heap halted with `OutOfMemoryError` in 4 of 4 runs, because results in flight had no bound. | Fixed in 0cc976fe |
+| T | After `recover --accept-data-loss`, a client with a cached later epoch never reached some mailboxes, in 3 of 4 runs. | Fixed in 5ed5e08. Its author saw 1 of 8 runs fail in another way, probably because repair now starts before the scenario erases the disks. |
+| U | Dead letters reached 12.8 MB under a limit of 8.4 MB, once in 6 runs. The scenario allows 12.6 MB. | Open; the bound is unchanged. |
+| V | A `sendMessage` after a recreation failed once with "deleted and created again". Its code was not printed, and `SENDER_EXPIRED` would be correct. | Not reproduced in 500 further trials |
+
+The cause of Q was read from the code. One request carries all mailboxes, so it waits 2 s for an unreachable one. Each timeout then makes
+the whole client change nodes, which regularly returns it to the paused node for 2.5 s.
+
+### Reported faults of 0.4.0
+
+The 41 scripts that reproduce them ran at ec364b4 and at 4926152. At the latter, these did not give the expected result as written:
+
+| Script | Result |
+|---|---|
+| A clock 180 s ahead | Its set-up waits for a healthy cluster, which now reports the clock. Without that wait, no timer is early or missing. |
+| A send after a recreation | Finding V. Its delete can also throw `UNREAD_MESSAGES` now. |
+| 600 looping groups | `replaceGroup` repairs none in 44 s, and all with `immediate`. |
+| 1% dead letters | 32,000 messages/s on a cold cluster, below the target of 50,000 |
+
+A one-off script killed a 0.4.0 cluster under load and during moves. It had timers, dead letters, a suspended group, subscriptions, controllers,
+3 MB and Java briefcases, a pending replace and delete, and an HTTP handle. All 196 assertions held twice at ec364b4 and once at 0cc976fe. An
+old client and a downgrade were refused with their reason. A run at b177d34 reported expirations of a timer that the first message should
+cancel within 30 s, probably because the load started later. The script then recorded the cancellation itself.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `OrderChecker` | Weaker: it no longer looked at uncommitted runs, and still excused a restart at sequence 1 after an expiry. It now checks every run's body and mailbox, and excuses no restart. |
+| `MoveFaultsTest`, the hanging handler | It had no lower bound, so a discard after 2 s would pass. It now requires the move to wait. |
+| `DiskFaultsTest`, blocked batches | Another fault had replaced the original. It now runs both. |
+| `PythonClientTest`, `SandboxTest` | One allowed any number of skipped tests, and the other had lost a refusal's text. Tightened. |
+| `RunLimitTest`, `HandlerTest`, two rows of `SandboxTest` | Weaker, like the product: these errors name the handler's line, or none. |
+| `BriefcaseTest` | `PagedBriefcaseTest` has its differential property. No test replaces the one that unread keys stay undecoded. |
+| `regression-seeds.txt` | Weaker: the draws changed, so the seeds no longer replay their failures. |
+| `RefusalRetryTest`, `TimerChecker`, `AtomicCommitChecker`, `ManualRepairs`, `SimulationTest`, both cases of `ClusterClientTest` | Stricter |
+| `MoveThrottlingTest` | As strict for the remaining mechanism: one burst must throttle and two must not. |
+| `HandlingChecker`, `HeapLimitsTest`, `DeliveryFaultsTest`, `ControllerChangeTest`, `DeleteEffectTest`, `ShardStateTest`, `HttpApiTest`, the tests of `bench` | As strict for the new documented behaviour |
+| `SlowFollowerTest` | The original again |
+| `CreationShortageTest` | Restores the bound of one second that `scenario_heap` lost. |
