@@ -157,6 +157,7 @@ final class Lane {
             roundStartMessageCount = leadership.counters.acceptedMessages;
         }
         if (batch.getTaskCount() == 0 && pendingUnloads.isEmpty()) {
+            closeIfUnused();
             return;
         }
         batch.minTimeSliceMs = chooseMinTimeSliceMs();
@@ -249,13 +250,17 @@ final class Lane {
         // New collections are cheaper to fill; see WorkBatch.clear.
         taskGroups = new ArrayList<>(taskGroups.size());
         queues.replaceAll(queue -> queue.size() <= taskLimit ? new ArrayDeque<>(queue) : queue);
+        closeIfUnused();
+        submitBatch();
+    }
+
+    private void closeIfUnused() {
         if (index != LanePolicy.SHARED_LANE
                 && freeSlots.size() == slotCount
                 && queues.stream().allMatch(ArrayDeque::isEmpty)) {
             pendingUnloads.clear();
             close();
         }
-        submitBatch();
     }
 
     private ArrayDeque<Group> getQueue(Priority priority) {

@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.StatusBuilder.LocatedReplica;
 import io.postrider.protocol.routing.CancellableSlot;
 import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -121,13 +122,42 @@ final class ShardRecovery {
                                     router.getTopology().getSnapshot().getNode(replica.nodeId()))
                             .info();
                     attemptedIds.add(replica.report().shardId());
-                    router.callNode(
-                            node,
-                            replica.report().shardId(),
-                            new ClusterRequest.RecoverReplica(
-                                    mode, replica.report().lastLogTerm()),
-                            CALL_TIMEOUT_MS,
-                            _ -> {});
+                    requestRecovery(node, replica.report(), mode);
+                    if (mode == RecoveryMode.TRUST_DISKS) {
+                        trustUnreportedVoters(node, replicas);
+                    }
                 });
+    }
+
+    /** Without a catalog the topology may lack a voter or its current address, which the replica on {@code node} knows. */
+    private void trustUnreportedVoters(NodeInfo node, List<LocatedReplica> replicas) {
+        int shardId = replicas.getFirst().report().shardId();
+        router.callNode(node, shardId, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
+            if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
+                notLeader.membership().voters().stream()
+                        .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
+                        .forEach(voter -> trustVoter(voter, shardId));
+            }
+        });
+    }
+
+    private void trustVoter(NodeInfo voter, int shardId) {
+        ReportCollector.collectDirectly(
+                router,
+                List.of(voter),
+                true,
+                reports -> reports.stream()
+                        .flatMap(report -> report.replicas().stream())
+                        .filter(replica -> replica.shardId() == shardId)
+                        .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS)));
+    }
+
+    private void requestRecovery(NodeInfo node, NodeReport.ReplicaReport replica, RecoveryMode mode) {
+        router.callNode(
+                node,
+                replica.shardId(),
+                new ClusterRequest.RecoverReplica(mode, replica.lastLogTerm()),
+                CALL_TIMEOUT_MS,
+                _ -> {});
     }
 }

@@ -38,7 +38,7 @@ class ExtremeRequestsTest {
 
     @Test
     void noRequestOrEffectMakesANodeFail() {
-        LongStream.range(0, Long.getLong("seedCount", 6))
+        LongStream.range(0, Long.getLong("seedCount", 20))
                 .parallel()
                 .forEach(seed ->
                         assertThatCode(() -> runSeed(seed)).as("seed " + seed).doesNotThrowAnyException());
