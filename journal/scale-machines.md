@@ -119,7 +119,7 @@ threshold of 50,000,000.
 
 ## Large clusters
 
-[docs/scaling.md](../docs/scaling.md) has the tables, and [wan-moves.md](wan-moves.md) the moves between regions. The
+[scaling-history.md](scaling-history.md) has the tables, and [wan-moves.md](wan-moves.md) the moves between regions. The
 bottlenecks, in the order in which they appeared:
 
 1. **The hottest mailboxes.** They get 2.5% of the whole cluster's traffic. At 1,000 machines, 29 sites had a latency above
