@@ -88,6 +88,10 @@ final class GrowthControl {
         return exceedsOutboxLimit(outboxBytes) || exceedsDeadLetterLimit(group, outboxBytes);
     }
 
+    boolean isPausedByAppliedState(Group group) {
+        return isOutboxFull(group.mailbox) || hasTooManyDeadLetters(group);
+    }
+
     boolean hasPausedGroup(Mailbox mailbox) {
         return isOutboxFull(mailbox)
                 || (mailbox.diagnostics != null && Arrays.stream(mailbox.groups).anyMatch(this::hasTooManyDeadLetters));

@@ -162,7 +162,7 @@ final class OperationEvaluator {
     }
 
     private boolean isPaused(Group group) {
-        return group.cursor == group.getStartedOffset() && leadership.growth.isPaused(group);
+        return group.cursor == group.getStartedOffset() && leadership.growth.isPausedByAppliedState(group);
     }
 
     private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {
