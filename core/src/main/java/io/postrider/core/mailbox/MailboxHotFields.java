@@ -116,6 +116,10 @@ public abstract class MailboxHotFields extends Inbox {
     public final void discardPredictions() {
         if (hasPredictions()) {
             super.discardPredictions();
+            for (Group group : groups) {
+                // Another message may get that offset.
+                group.failedOffset = Group.NONE;
+            }
             selectedPredictedCount = 0;
             channels.asList().forEach(channel -> channel.unselectedPredictedCount = 0);
         }

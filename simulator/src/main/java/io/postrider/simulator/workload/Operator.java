@@ -268,10 +268,25 @@ final class Operator {
     }
 
     void deleteDeadLetters(String selector) {
+        List<MailboxHistory> existing = history.mailboxes.values().stream()
+                .filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
+                .toList();
         calls.trackCall(
                 "deleteDeadLetters",
                 selector,
-                client.listDeadLetters(Selector.of(selector)).thenCompose(client::deleteDeadLetters));
+                client.listDeadLetters(Selector.of(selector))
+                        .thenCompose(client::deleteDeadLetters)
+                        .exceptionallyCompose(error -> isRefusalOfSuccessor(error, existing)
+                                ? CompletableFuture.completedFuture(null)
+                                : CompletableFuture.failedFuture(error)));
+    }
+
+    /** A mailbox that was created again keeps its letters, because those listed were its predecessor's. */
+    private static boolean isRefusalOfSuccessor(Throwable error, List<MailboxHistory> predecessors) {
+        return predecessors.stream()
+                .anyMatch(mailbox -> mailbox.phase == MailboxHistory.Phase.DELETED
+                        && String.valueOf(error.getMessage())
+                                .contains("'" + mailbox.name + "' has dead letters that this client has not listed"));
     }
 
     void setController(ControllerScope scope, @Nullable String source) {
