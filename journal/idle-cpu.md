@@ -61,7 +61,7 @@ per frame gain little from that. Each row is three alternating runs on a dedicat
 | Change | Idle CPU, % | `campaign` p99, ms | `campaign` CPU per message |
 |---|---|---|---|
 | `dontinline` for whole packages (`d6f5b2c`), against release 0.2.0 | 2.5, 1.8, 2.2 before; 1.55, 1.45, 1.65 after | 49, 52, 50 before; 54, 45, 64 after | 3 to 4% more |
-| Only for the large per-frame methods (`c5665e3`) | See [the measurements](../docs/performance.md#idle-mailboxes) | 46, 36, 48 before; 35, 36, 52 after | Unchanged |
+| Only for the large per-frame methods (`c5665e3`) | See [the measurements](performance-0.4.0.md#idle-mailboxes) | 46, 36, 48 before; 35, 36, 52 after | Unchanged |
 
 Whole packages included small accessors, which the loops call for every message. The first row's commits also differ in the
 changes of [peak-throughput.md](peak-throughput.md).
