@@ -6,6 +6,10 @@
 
 - **False alarms of Python devices.** One request carries all mailboxes of a sender, so an unreachable mailbox stalls the others for seconds, and
   their owners cannot see that. The black-box check had 30 such alarms in a double fault and 13 during a clone, so `verification/local_run.py` fails.
+- **Fencing ends when a channel expires** (seed 2064598 at 55e8380b). An older instance of a named sender can then open the channel and send, because
+  `ChannelApplier.checkReopening` ignores the generation of an expired channel.
+- **`createMailbox` returned although its groups were never attached** (seeds 2004937 and 2050789). Both overlap a bulk delete during a long outage.
+  Probably the delete removed the reserved name before its installation, which `CreationDispatcher` counts as created and deleted. That is not confirmed.
 - **Missed alarms.** Messages carry no send time. A silence that lies inside an outage is not seen. Nor is one that ends while timers wait, if the
   device uses HTTP or a relay, or the mailbox has several senders, a new owner, or has sent in the last two minutes.
 - **Other false alarms** remain possible behind more than 2,048 upstream mailboxes (16 while a shard needs over 4,000 queries/s), on channels beyond a

@@ -60,3 +60,16 @@ out a rolled-back disk, so it rightly waits for `recover --trust-disks`. The sim
 Two of the first 100,000 seeds with checkpoints failed, both through gaps in the model. In 1072772 a refused timer was one of a group's three
 failed attempts, and the checker counted only exceptions. In 1004869 the fsync that ended a voter's first recovery failed after another voter
 was lost. That is the case above, which the simulated operator had recognized only by a term of 0.
+
+## Format 2 and predicted messages
+
+17 of 100,000 seeds failed at 0cc976fe, and 3 of another 100,000 at 55e8380b. Those three are [open](open-problems.md). These were fixed, some from smaller runs:
+
+| Seed | Cause |
+|---|---|
+| 10379 | A plan had an old address of the only spare, and the search skipped the topology's entry for the same node. |
+| 204284 | A lane whose queue held only removed groups kept its worker. |
+| 212856 | Without a catalog, `recover` did not reach a voter that the saved topology lacked. |
+| Ten, such as 1014074 | A wait took a pause for unapplied effects for dead letters, and threw on their empty list. |
+| 1085988 | A failed attempt on a predicted message counted for the next message at that offset. |
+| 1092375, 1093849 | The checker was wrong: a recreated mailbox must refuse to delete letters that were listed for its predecessor. |
