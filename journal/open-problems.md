@@ -14,7 +14,8 @@
   device uses HTTP or a relay, or the mailbox has several senders, a new owner, or has sent in the last two minutes.
 - **Other false alarms** remain possible behind more than 2,048 upstream mailboxes (16 while a shard needs over 4,000 queries/s), on channels beyond a
   mailbox's newest 1,024, behind an HTTP load balancer, above 16,384 recent redirects per shard, after upstream delays of over 30 s, and after an
-  isolation of under 100 ms that loses the device's frames (1 of 70 seeds). The random watchdog test keeps clients' links intact.
+  isolation of under 100 ms that loses the device's frames (1 of 70 seeds). The random case of `WatchdogTest` is too weak: it omits the faults on
+  clients' links that found this, degraded networks, and the final history check.
 - A named property of a typed array above 1,024 elements is lost on reload, as are non-enumerable properties of arrays, Maps and Sets, and attributes
   of array elements. Another value that cannot be stored fails only if a commit sees it.
 - State in a package's private variables, in Java library objects, or from a clock in an initializer is not detected.
@@ -56,6 +57,7 @@
 - A shard that restarts with no free byte has no leader, and sends end with `TIMEOUT`.
 - Two copies of a node that a service manager restarts keep displacing each other. That is safe, but the node is unusable.
 - At 20% packet loss and 20,000 messages/s, outputs waited 18 s. Early retransmission needs Linux 6.15 and BBR.
+- A cancelled `recover --trust-disks` can still reach an unlisted voter for some seconds.
 - An idle client is stranded if all nodes are replaced within one topology poll.
 - One shape (seed 1705984805, four one-core machines) handled 227,000 messages/s when offered 256,000, but 34,000 to 163,000 at 512,000. One run, on a busy host.
 

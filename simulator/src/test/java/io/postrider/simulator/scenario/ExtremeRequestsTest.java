@@ -20,10 +20,10 @@ import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.MailboxHistory;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,8 +33,8 @@ class ExtremeRequestsTest {
     private static final int ROUND_COUNT = 200;
     private static final int REQUESTS_PER_ROUND = 10;
 
-    private final Set<Class<?>> resultTypes = new HashSet<>();
-    private final Set<Handler> executedHandlers = new HashSet<>();
+    private final Set<Class<?>> resultTypes = ConcurrentHashMap.newKeySet();
+    private final Set<Handler> executedHandlers = ConcurrentHashMap.newKeySet();
 
     @Test
     void noRequestOrEffectMakesANodeFail() {
