@@ -1,9 +1,9 @@
 package io.postrider.core.catalog;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
-import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;

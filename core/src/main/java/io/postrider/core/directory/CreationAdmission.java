@@ -1,10 +1,10 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.policy.PolicyService;
-import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;

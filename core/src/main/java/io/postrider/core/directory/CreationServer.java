@@ -1,8 +1,8 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.mailbox.SpecHash;
-import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;

@@ -1,6 +1,6 @@
 package io.postrider.core.directory;
 
-import io.postrider.core.shard.ShardContext;
+import io.postrider.core.context.ShardContext;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;

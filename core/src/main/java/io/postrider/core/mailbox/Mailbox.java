@@ -9,7 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one mailbox. All of it is replicated and travels with a move, except where a field says otherwise. */
+/** The state of one mailbox. All but its {@link MailboxExecution} is replicated and travels with a move. */
 public final class Mailbox extends MailboxHotFields {
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
@@ -48,9 +48,6 @@ public final class Mailbox extends MailboxHotFields {
 
     public List<PreviousShard> previousShards = List.of();
 
-    /** Replaces {@link #moveHold} once the leader has refused messages. Not replicated. */
-    public @Nullable TimerHold refusalHold;
-
     public @Nullable String controller;
     /** The {@link SpecHash} of the creation, or 0 if it is unknown. */
     public long specHash;
@@ -58,17 +55,6 @@ public final class Mailbox extends MailboxHotFields {
     public boolean hasCheckedDeletion;
 
     public @Nullable Outbox outbox;
-
-    /** The last snapshot of this replica that needs nothing more from this mailbox. Not replicated. */
-    public int snapshotNumber;
-
-    /** The bytes that the leader has counted in its node's budget. Not replicated. */
-    public long chargedOutboxBytes;
-
-    public long chargedDeadLetterBytes;
-
-    /** The bytes that the leader's unapplied commits will add to the outbox. Not replicated. */
-    public long proposedEffectBytes;
 
     public Mailbox(long id, String name, MessageStore store) {
         super(id, store);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The JVM lays out a superclass's fields together and first, so these take two or three cache lines instead of the
  * six of separate objects. See journal/apply-path.md.
  */
-public abstract class MailboxHotFields extends Inbox {
+public abstract class MailboxHotFields extends MailboxExecution {
     static final Group[] NO_GROUPS = new Group[0];
 
     public final long id;
@@ -26,24 +26,8 @@ public abstract class MailboxHotFields extends Inbox {
     /** Whether a group has yet to commit an attach, replace or detach handler. */
     private boolean hasPendingStop;
 
-    /** The leader predicts no message until it has applied this many entries of its term. Not replicated. */
-    public long predictionBarrier;
-
-    /** Whether the leader's scheduler knows of new events. Not replicated. */
-    public boolean scheduled;
-    /** Whether an operation on the leader waits for a change. Not replicated. */
-    public boolean watched;
-    /** Set on the leader while a move copies this mailbox. Not replicated. */
-    public @Nullable ChangeTracker changeTracker;
-
     /** When the last message was accepted, or 0. */
     public long lastMessageAtMs;
-
-    /** The leader's window that {@link #windowMessageCount} and {@link #isAmongHottest} belong to. Not replicated. */
-    public int rateWindowId;
-
-    public int windowMessageCount;
-    public boolean isAmongHottest;
 
     /** The size of the outbox's entries. */
     long outboxBytes;

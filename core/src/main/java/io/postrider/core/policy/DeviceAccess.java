@@ -1,6 +1,6 @@
 package io.postrider.core.policy;
 
-import io.postrider.core.directory.Glob;
+import io.postrider.core.name.Glob;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;

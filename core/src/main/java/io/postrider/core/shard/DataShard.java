@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.StandbyEngine;
@@ -8,6 +9,9 @@ import io.postrider.core.log.ShardService;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.shard.term.EntryBuffer;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardCounters;
 import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
 import io.postrider.core.state.ShardListener;

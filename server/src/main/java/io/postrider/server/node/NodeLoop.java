@@ -2,10 +2,10 @@ package io.postrider.server.node;
 
 import io.postrider.core.catalog.CatalogCommand;
 import io.postrider.core.catalog.CatalogShard;
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.directory.DirectoryShard;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateMachine;
-import io.postrider.core.shard.ShardContext;
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;

@@ -1,6 +1,6 @@
 package io.postrider.server.node;
 
-import io.postrider.core.shard.ShardSettings;
+import io.postrider.core.context.ShardSettings;
 import io.postrider.replication.api.ReplicationSettings;
 
 /**

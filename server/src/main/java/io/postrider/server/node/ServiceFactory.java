@@ -1,8 +1,8 @@
 package io.postrider.server.node;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.shard.DataShard;
-import io.postrider.core.shard.ShardContext;
 
 /** Creates the state machines of a node. The simulator overrides it to observe them. */
 public interface ServiceFactory {

@@ -1,12 +1,12 @@
 package io.postrider.server.warmup;
 
+import io.postrider.core.context.ShardContext;
+import io.postrider.core.context.ShardSettings;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.core.shard.DataShard;
-import io.postrider.core.shard.ShardContext;
-import io.postrider.core.shard.ShardSettings;
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;

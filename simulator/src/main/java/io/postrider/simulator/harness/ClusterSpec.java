@@ -1,6 +1,6 @@
 package io.postrider.simulator.harness;
 
-import io.postrider.core.shard.ShardSettings;
+import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.server.node.NodeSettings;

@@ -1,6 +1,7 @@
 package io.postrider.simulator.architecture;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -8,6 +9,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.postrider.core.mailbox.GroupExecution;
+import io.postrider.core.mailbox.MailboxExecution;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,28 @@ class ArchitectureTest {
         for (int index = 0; index < MODULE_ORDER.size() - 1; index++) {
             forbidDependencies(MODULE_ORDER.get(index), MODULE_ORDER.subList(index + 1, MODULE_ORDER.size()));
         }
+    }
+
+    @Test
+    void packagesHaveNoCycle() {
+        slices().matching("io.postrider.core.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void appliersUseOnlyReplicatedState() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.postrider.core.state")
+                .should()
+                .accessFieldWhere(DescribedPredicate.describe(
+                        "the field is not replicated",
+                        access -> access.getTarget()
+                                .resolveMember()
+                                .filter(field -> field.getOwner().isEquivalentTo(MailboxExecution.class)
+                                        || field.getOwner().isEquivalentTo(GroupExecution.class))
+                                .filter(field -> !field.getName().equals("snapshotNumber"))
+                                .isPresent()))
+                .check(CLASSES);
     }
 
     @Test

@@ -16,23 +16,23 @@ class PlantedBugTest {
     /** Makes a leader propose again the commits of its earlier terms. Only the term check then keeps them out. */
     private static final List<Patch> COMMITS_OUTLIVE_THEIR_TERM = List.of(
             new Patch(
-                    "core.shard.ShardCounters",
+                    "core.shard.term.ShardCounters",
                     "class ShardCounters {",
-                    "class ShardCounters { final java.util.List<io.postrider.protocol.codec.Slice> earlierCommits = new java.util.ArrayList<>();"),
+                    "class ShardCounters { public final java.util.List<io.postrider.protocol.codec.Slice> earlierCommits = new java.util.ArrayList<>();"),
             new Patch(
-                    "core.shard.EntryBuffer",
+                    "core.shard.term.EntryBuffer",
                     "leadership.log.propose(",
                     "if (proposals.get(index).entry().commands().getFirst() instanceof Command.Commit) leadership.counters.earlierCommits.add(writer.toSlice()); leadership.log.propose("),
             new Patch(
-                    "core.shard.Leadership",
+                    "core.shard.term.Leadership",
                     "this.counters = counters;",
                     "this.counters = counters; counters.earlierCommits.forEach(entry -> log.propose(entry, null));"));
 
     /** Makes the leader predict despite unapplied commands and full backlogs. Only the checks in apply then stop wrong runs. */
     private static final List<Patch> WRONG_PREDICTIONS = List.of(
-            new Patch("core.shard.MessagePredictor", "suspendPredictions(item.mailboxId())", "{}"),
-            new Patch("core.shard.MessagePredictor", "suspendPredictions(tick.mailboxId());", "{}"),
-            new Patch("core.shard.MessagePredictor", "+ byteCount < maxBacklogBytes", "< maxBacklogBytes"));
+            new Patch("core.shard.scheduling.MessagePredictor", "suspendPredictions(item.mailboxId())", "{}"),
+            new Patch("core.shard.scheduling.MessagePredictor", "suspendPredictions(tick.mailboxId());", "{}"),
+            new Patch("core.shard.scheduling.MessagePredictor", "+ byteCount < maxBacklogBytes", "< maxBacklogBytes"));
 
     @TempDir
     Path directory;
@@ -124,7 +124,7 @@ class PlantedBugTest {
     void abortAfterDepartureViolatesP4() throws Exception {
         List<Patch> patches = List.of(
                 new Patch(
-                        "core.shard.OutgoingMove",
+                        "core.shard.move.OutgoingMove",
                         "void deliver(Departure departure) {",
                         "void deliver(Departure departure) { leadership.schedule(3, () -> leadership.propose(new Command.AbortMove(mailbox.id, moveId, new Failure(ErrorCode.MOVE_ABORTED, \"timeout\"))));"),
                 new Patch(

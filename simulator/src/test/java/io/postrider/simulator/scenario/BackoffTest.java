@@ -2,7 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.shard.ShardSettings;
+import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.harness.ClusterSpec;

@@ -2,8 +2,8 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.context.ShardSettings;
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.core.shard.ShardSettings;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.ErrorCode;

@@ -2,8 +2,8 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.context.ShardSettings;
 import io.postrider.core.directory.DirectoryCommand;
-import io.postrider.core.shard.ShardSettings;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.client.ClusterClient;

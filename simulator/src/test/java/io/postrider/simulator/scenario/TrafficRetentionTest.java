@@ -2,7 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.shard.ShardSettings;
+import io.postrider.core.context.ShardSettings;
 import io.postrider.core.state.Sweeper;
 import io.postrider.protocol.client.ControllerScope;
 import io.postrider.simulator.environment.SimulatedLoop;

@@ -1,0 +1,292 @@
+package io.postrider.core.shard.append;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.move.HeldAppendQueue;
+import io.postrider.core.shard.move.MoveAnnouncement;
+import io.postrider.core.shard.move.MoveDriver;
+import io.postrider.core.shard.move.OutgoingMove;
+import io.postrider.core.shard.report.ShardReporter;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.StageLatency.Stage;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.DataResponse.RunRefusal;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.Role;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Validates batches of messages and admits them to the log, delaying them while the log or the handlers lag. */
+public final class AppendServer {
+    private static final long MAX_PENDING_BYTES = 4 << 20;
+    private static final long MIN_PENDING_BYTES = 256 << 10;
+    private static final long MAX_FOLLOWER_LAG_BYTES = 10 << 20;
+
+    /** A follower this far behind has been down or is too slow, and the shard does not wait for it. */
+    private static final long IGNORED_FOLLOWER_LAG_BYTES = 64 << 20;
+
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    /** The key of a part of a {@link SplitBatch}. No mailbox has this id. */
+    private static final long ADMITTED_PART = 0;
+
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+    private final MoveDriver moves;
+
+    private final ShardReporter reporter;
+    private final DeferredTask admission;
+    // Outboxes do not wait for the handlers, so work that the cluster has accepted drains first.
+    private final ArrayDeque<Batch> outboxBatches = new ArrayDeque<>();
+    private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
+    private long queuedBytes;
+
+    private record Batch(
+            Slice runs,
+            Principal principal,
+            boolean isUrgent,
+            List<Integer> connectingShardIds,
+            Consumer<Response> responder,
+            long arrivalMs,
+            long arrivalNs) {}
+
+    public AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        this.moves = moves;
+
+        this.reporter = reporter;
+        admission = new DeferredTask(leadership, 1, this::admitBatches);
+    }
+
+    public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
+        Slice runs = append.runs();
+        Consumer<Response> responder = response -> sender.accept(
+                response instanceof DataResponse.Appended appended ? completeResponse(runs, appended) : response);
+        Failure failure = validateRuns(runs);
+        if (failure != null) {
+            responder.accept(failure);
+        } else if (moves.hasMoves() && hasMailbox(runs, moves::isHeld)) {
+            holdRuns(append, principal, responder);
+        } else {
+            enqueueBatch(runs, append, principal, responder);
+        }
+    }
+
+    private Response completeResponse(Slice runs, DataResponse.Appended appended) {
+        long nowMs = leadership.clock.getNowMs();
+        if (!appended.refusals().isEmpty()) {
+            scheduler.timers.redirects.addRedirects(runs, appended.refusals(), nowMs);
+        }
+        return new DataResponse.Appended(
+                appended.refusals(),
+                appended.destinationShardIds(),
+                new DataResponse.LeaderTime(leadership.term, nowMs));
+    }
+
+    /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */
+    private void holdRuns(DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+        byte[] array = append.runs().array();
+        int end = append.runs().offset() + append.runs().length();
+        SplitBatch split = new SplitBatch(responder);
+        for (int position = append.runs().offset(), runIndex = 0; position < end; runIndex++) {
+            int runEnd = MessageRun.findEnd(array, position);
+            long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+            split.addRun(moves.isHeld(mailboxId) ? mailboxId : ADMITTED_PART, runIndex, array, position, runEnd);
+            position = runEnd;
+        }
+        split.submitParts((key, runs, partResponder) -> {
+            Runnable nextStep = () -> enqueueBatch(runs, append, principal, partResponder);
+            if (key == ADMITTED_PART) {
+                nextStep.run();
+            } else {
+                long timeoutMs = runs.length() < append.runs().length()
+                        ? HeldAppendQueue.MAX_SHARED_HOLD_MS
+                        : HeldAppendQueue.MAX_HOLD_MS;
+                moves.heldAppends.holdBatch(key, runs.length(), timeoutMs, nextStep);
+            }
+        });
+    }
+
+    private void enqueueBatch(
+            Slice runs, DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+        NodeInfo gateway = append.gateway();
+        DataResponse.LeaderTime sentAfter = append.sentAfter();
+        if (gateway != null && principal.role() != Role.DEVICE) {
+            scheduler.timers.senders.onGatewayBatch(gateway, runs);
+        } else if (sentAfter != null && sentAfter.term() == leadership.term && principal.role() != Role.NODE) {
+            scheduler.timers.expireTimersBefore(runs, principal, sentAfter.clockMs());
+        }
+        Batch batch = new Batch(
+                runs,
+                principal,
+                append.isUrgent()
+                        || principal.role() == Role.NODE
+                        || runs.length() < append.runs().length(),
+                append.connectingShardIds(),
+                responder,
+                leadership.clock.getNowMs(),
+                leadership.context.loop().getNanoTime());
+        if (queuedBytes > MAX_QUEUED_BYTES) {
+            proposeExcept(batch, _ -> Reason.THROTTLED);
+        } else {
+            (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
+            queuedBytes += runs.length();
+            admitBatches();
+        }
+    }
+
+    private @Nullable Failure validateRuns(Slice runs) {
+        int maxMessageBytes = leadership.context.getLimits().maxMessageBytes();
+        try {
+            for (ByteReader reader = new ByteReader(runs); reader.hasRemaining(); ) {
+                int position = reader.skip(MessageRun.HEADER_BYTES);
+                for (int remaining = LittleEndian.getInt(runs.array(), position + MessageRun.MESSAGE_COUNT);
+                        remaining > 0;
+                        remaining--) {
+                    int length = reader.readInt();
+                    if (length > maxMessageBytes) {
+                        return leadership.context.validator().validateMessageSize("message", length);
+                    }
+                    reader.skip(length);
+                }
+            }
+            return null;
+        } catch (MalformedDataException exception) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "malformed message run: " + exception.getMessage());
+        }
+    }
+
+    private void admitBatches() {
+        while (leadership.getPendingBytes() < getMaxPendingBytes()) {
+            boolean isFromOutbox = !outboxBatches.isEmpty() || scheduler.isOverloaded();
+            Batch batch = isFromOutbox ? outboxBatches.poll() : clientBatches.poll();
+            if (batch == null) {
+                break;
+            }
+            queuedBytes -= batch.runs().length();
+            leadership.counters.stages.startWait(
+                    isFromOutbox ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING, batch.arrivalNs());
+            long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
+            if (leadership.log.isDiskFull()) {
+                proposeExcept(batch, _ -> Reason.DISK_FULL);
+            } else if (moves.throttledMailboxIds.isEmpty()
+                    && leadership.state.store.getRecordCount() <= maxBacklogCount
+                    && !hasMailbox(batch.runs(), this::hasDeparted)) {
+                proposeRuns(batch.runs(), batch, batch.responder());
+            } else {
+                proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
+            }
+        }
+        if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
+            admission.request();
+        }
+        leadership.clock.setOldestQueuedMs(
+                Math.min(getFirstArrivalMs(outboxBatches), getFirstArrivalMs(clientBatches)));
+    }
+
+    private static long getFirstArrivalMs(ArrayDeque<Batch> batches) {
+        return batches.isEmpty() ? Long.MAX_VALUE : batches.getFirst().arrivalMs();
+    }
+
+    /**
+     * A lagging follower narrows the window. That slows a quorum which competes with it for a disk or cores, before it has to
+     * be served from the disk too. A quorum with spare capacity commits quickly, and keeps its rate.
+     */
+    private long getMaxPendingBytes() {
+        long lagBytes = leadership.log.getFollowerLagBytes();
+        return lagBytes > IGNORED_FOLLOWER_LAG_BYTES
+                ? MAX_PENDING_BYTES
+                : Math.clamp(MAX_FOLLOWER_LAG_BYTES - lagBytes, MIN_PENDING_BYTES, MAX_PENDING_BYTES);
+    }
+
+    private static boolean hasMailbox(Slice runs, LongPredicate condition) {
+        int end = runs.offset() + runs.length();
+        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+            if (condition.test(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasDeparted(long mailboxId) {
+        return leadership.state.findHint(mailboxId) != null && !leadership.state.reservations.containsKey(mailboxId);
+    }
+
+    private @Nullable Reason findRefusalReason(long mailboxId, long maxBacklogCount) {
+        if (hasDeparted(mailboxId)) {
+            return Reason.NOT_HERE;
+        }
+        Mailbox mailbox = leadership.state.findMailbox(mailboxId);
+        if (mailbox != null && !mailbox.deleting && mailbox.inbox.getEventCount() > maxBacklogCount) {
+            reporter.onBacklogRefusal(mailbox);
+            for (Group group : mailbox.groups) {
+                scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
+            }
+            return Reason.BACKLOG_FULL;
+        }
+        return moves.throttledMailboxIds.contains(mailboxId) ? Reason.THROTTLED : null;
+    }
+
+    private void proposeRuns(Slice runs, Batch batch, Consumer<Response> responder) {
+        leadership.counters.acceptedBytes += runs.length();
+        List<OutgoingMove> batchMoves = moves.findMoves(runs);
+        leadership.entries.proposeMessages(
+                runs,
+                batch.principal(),
+                // The sender learns of the batch's refused runs only with this part's response.
+                batch.isUrgent() || runs.length() < batch.runs().length(),
+                batchMoves.isEmpty()
+                        ? responder
+                        : new MoveAnnouncement(leadership.state, moves, batchMoves, runs, responder));
+        for (OutgoingMove move : batchMoves) {
+            move.streamWait.onBatchProposed(batch.connectingShardIds().contains(move.destinationShardId));
+        }
+    }
+
+    /** Refuses the runs of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
+    private void proposeExcept(Batch batch, LongFunction<@Nullable Reason> findReason) {
+        byte[] array = batch.runs().array();
+        int end = batch.runs().offset() + batch.runs().length();
+        SplitBatch split = new SplitBatch(batch.responder());
+        for (int position = batch.runs().offset(), runIndex = 0; position < end; runIndex++) {
+            int runEnd = MessageRun.findEnd(array, position);
+            long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+            Reason reason = findReason.apply(mailboxId);
+            Mailbox mailbox = leadership.state.findMailbox(mailboxId);
+            if (reason == null) {
+                split.addRun(ADMITTED_PART, runIndex, array, position, runEnd);
+            } else if (mailbox == null) {
+                split.addRefusal(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
+            } else {
+                leadership.state.listener.onMessagesRefused(mailbox);
+                // Applied state is committed, so this acknowledges a retransmission of saved messages.
+                Channel channel =
+                        mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
+                split.addRefusal(
+                        new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));
+            }
+            position = runEnd;
+        }
+        split.submitParts((_, runs, responder) -> proposeRuns(runs, batch, responder));
+    }
+}

@@ -1,0 +1,187 @@
+package io.postrider.core.shard.cleanup;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Departure;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the shard's mailboxes with the directory after a forced recovery, one batch at a time.
+ *
+ * <p>Each command names the epoch that was compared. Without data loss, a mailbox has left that epoch before the directory
+ * lists anything newer, so a concurrent move or deletion makes the command void.
+ */
+public final class Reconciler {
+    private static final int MAX_BATCH_SIZE = 2048;
+    private static final long RETRY_DELAY_MS = 100;
+
+    private final Leadership leadership;
+    private final Round round;
+    private final Set<Consumer<Response>> responders = new LinkedHashSet<>();
+    private final ArrayDeque<List<NamedLocation>> batches = new ArrayDeque<>();
+    /** For a mailbox id, a location in the directory whose shard has answered that it lacks the mailbox. */
+    private final Map<Long, MailboxLocation> vacantLocations = new HashMap<>();
+    /** The entries of the current batch that must be compared again. */
+    private final List<NamedLocation> unresolvedEntries = new ArrayList<>();
+
+    private int pendingEntryCount;
+
+    public enum Round {
+        RECLAIM_NAMES,
+        ANNOUNCE_LOCATIONS,
+        RESOLVE_CONFLICTS
+    }
+
+    public Reconciler(Leadership leadership, Round round) {
+        this.leadership = leadership;
+        this.round = round;
+    }
+
+    /** A request that arrives during a run, such as a retransmission, shares that run. */
+    public void reconcileMailboxes(Consumer<Response> responder) {
+        boolean isIdle = responders.isEmpty();
+        responders.add(responder);
+        if (isIdle) {
+            leadership.log.confirmLeadership(() -> {
+                createBatches();
+                sendNextBatch();
+            });
+        }
+    }
+
+    /** Includes departures, because their destination may have made its announcement before the arrival. */
+    private void createBatches() {
+        Map<Integer, List<NamedLocation>> openBatches = new TreeMap<>();
+        Stream.concat(
+                        leadership.state.getMailboxes().stream(),
+                        leadership.state.departures.values().stream().map(Departure::mailbox))
+                .forEach(mailbox -> {
+                    int shardId = ShardIds.getDirectoryShard(mailbox.name);
+                    List<NamedLocation> batch = openBatches.get(shardId);
+                    if (batch == null || batch.size() == MAX_BATCH_SIZE) {
+                        batch = new ArrayList<>();
+                        openBatches.put(shardId, batch);
+                        batches.add(batch);
+                    }
+                    batch.add(new NamedLocation(mailbox.name, leadership.state.getLocation(mailbox)));
+                });
+    }
+
+    private void sendNextBatch() {
+        vacantLocations.clear();
+        if (batches.isEmpty()) {
+            List<Consumer<Response>> answered = List.copyOf(responders);
+            responders.clear();
+            answered.forEach(responder -> responder.accept(Response.DONE));
+        } else {
+            sendBatch(batches.remove());
+        }
+    }
+
+    private void sendBatch(List<NamedLocation> entries) {
+        int shardId = ShardIds.getDirectoryShard(entries.getFirst().name());
+        DirectoryRequest request = round == Round.RECLAIM_NAMES
+                ? new DirectoryRequest.RestoreNames(entries)
+                : new DirectoryRequest.ReconcileLocations(entries);
+        leadership.callShard(shardId, request, response -> {
+            if (response instanceof Failure) {
+                leadership.schedule(RETRY_DELAY_MS, () -> sendBatch(entries));
+            } else if (round == Round.RESOLVE_CONFLICTS
+                    && response instanceof DirectoryResponse.ReconciledLocations locations) {
+                pendingEntryCount = entries.size();
+                for (int index = 0; index < entries.size(); index++) {
+                    resolveEntry(
+                            entries.get(index), locations.results().get(index).location(), locations.mayLackNames());
+                }
+            } else {
+                sendNextBatch();
+            }
+        });
+    }
+
+    private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackNames) {
+        MailboxLocation copy = entry.location();
+        Mailbox mailbox = leadership.state.findMailbox(copy.mailboxId());
+        if (mailbox == null || mailbox.epoch != copy.epoch() || copy.equals(listed)) {
+            finishEntry(null);
+        } else if (listed == null || listed.mailboxId() != copy.mailboxId()) {
+            // A deletion that this shard lost looks like a creation that the directory lost.
+            if (leadership.log.hasAcceptedDataLoss() && !mayLackNames) {
+                discardCopy(copy);
+            } else {
+                finishEntry(null);
+            }
+        } else if (listed.shardId() == copy.shardId() || listed.equals(vacantLocations.get(copy.mailboxId()))) {
+            restoreCopy(entry, listed.epoch() + 1);
+        } else {
+            queryListedShard(entry, listed);
+        }
+    }
+
+    /** A vacant location counts only if the directory still lists it afterwards, since the mailbox may have moved on. */
+    private void queryListedShard(NamedLocation entry, MailboxLocation listed) {
+        leadership.callShard(listed.shardId(), new DataRequest.QueryMailbox(listed.mailboxId()), response -> {
+            DataResponse.Presence presence = response instanceof DataResponse.MailboxPresence answer
+                    ? answer.presence()
+                    : DataResponse.Presence.TRANSIENT;
+            switch (presence) {
+                case SERVED -> discardCopy(entry.location());
+                case TRANSIENT -> finishEntry(entry);
+                case ABSENT -> {
+                    vacantLocations.put(listed.mailboxId(), listed);
+                    finishEntry(entry);
+                }
+            }
+        });
+    }
+
+    private void discardCopy(MailboxLocation copy) {
+        leadership.propose(new Command.DiscardCopy(copy.mailboxId(), copy.epoch()), 0, _ -> finishEntry(null));
+    }
+
+    /** The next comparison announces the new epoch. If another copy was announced first, it discards this one. */
+    private void restoreCopy(NamedLocation entry, long newEpoch) {
+        MailboxLocation copy = entry.location();
+        leadership.propose(new Command.RaiseEpoch(copy.mailboxId(), copy.epoch(), newEpoch), 0, _ -> {
+            Mailbox mailbox = leadership.state.findMailbox(copy.mailboxId());
+            finishEntry(
+                    mailbox == null ? null : new NamedLocation(entry.name(), leadership.state.getLocation(mailbox)));
+        });
+    }
+
+    private void finishEntry(@Nullable NamedLocation unresolvedEntry) {
+        if (unresolvedEntry != null) {
+            unresolvedEntries.add(unresolvedEntry);
+        }
+        if (--pendingEntryCount > 0) {
+            return;
+        }
+        List<NamedLocation> entries = List.copyOf(unresolvedEntries);
+        unresolvedEntries.clear();
+        if (entries.isEmpty()) {
+            leadership.execute(this::sendNextBatch);
+        } else {
+            leadership.schedule(RETRY_DELAY_MS, () -> sendBatch(entries));
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.postrider.core.shard.move;
+
+import io.postrider.core.policy.PolicyService;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Reservation;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The destination's side of a move: grants reservations, logs chunks, and asks sources about old reservations. */
+public final class ArrivalServer {
+    private static final long AUDIT_INTERVAL_MS = 3000;
+
+    /** Replicas poll their free space, so a move that starts just after space was freed waits for their next reports. */
+    private static final long SPACE_CHECK_DELAY_MS = 1000;
+
+    private final Leadership leadership;
+    private final MoveDriver moves;
+    private final DeferredTask audit;
+    private final Set<Long> queriedReservationIds = new HashSet<>();
+    private long highestAuditedId;
+
+    public ArrivalServer(Leadership leadership, MoveDriver moves) {
+        this.leadership = leadership;
+        this.moves = moves;
+        audit = new DeferredTask(leadership, AUDIT_INTERVAL_MS, this::auditReservations);
+        audit.request();
+    }
+
+    public void onReserve(DataRequest.Reserve request, Consumer<Response> responder) {
+        if (leadership.log.isDiskFull()) {
+            leadership.schedule(SPACE_CHECK_DELAY_MS, () -> checkReservation(request, responder));
+        } else {
+            checkReservation(request, responder);
+        }
+    }
+
+    private void checkReservation(DataRequest.Reserve request, Consumer<Response> responder) {
+        if (refuseIfDiskFull(responder)) {
+            return;
+        }
+        NodeInfo node = leadership.context.node();
+        Supplier<Map<String, Object>> argument = () -> new TreeMap<>(Map.of(
+                "mailbox",
+                request.name(),
+                "from",
+                PolicyService.describeLocation(request.sourceNode()),
+                "to",
+                PolicyService.describeLocation(node),
+                "target",
+                PolicyService.describeLocation(node)));
+        List<PolicyService.Check> checks = List.of(
+                new PolicyService.Check("allowMove", request.sourceNode().site(), request.controller(), argument),
+                new PolicyService.Check("allowArrival", node.site(), request.controller(), argument));
+        leadership.context.policy().check(checks, reasons -> {
+            String reason = reasons.getFirst() != null ? reasons.getFirst() : reasons.getLast();
+            if (reason != null) {
+                responder.accept(new Failure(
+                        ErrorCode.VETOED, "a controller refused the move of '" + request.name() + "': " + reason));
+            } else {
+                leadership.prepareGroups(
+                        request.groups(), request.sampleRecords(), failure -> onPrepared(request, failure, responder));
+            }
+        });
+    }
+
+    public void onChunk(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
+        if (chunk.last()) {
+            leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), response -> {
+                moves.heldAppends.releaseBatches(chunk.mailboxId());
+                responder.accept(response);
+            });
+        } else if (!refuseIfDiskFull(responder)) {
+            leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
+        }
+    }
+
+    private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
+        Failure failure = codeFailure != null ? codeFailure : leadership.growth.budget.checkSpace();
+        if (failure != null) {
+            responder.accept(failure);
+        } else {
+            ArrivalWarmUp.start(leadership, moves.scheduler, request, () -> reserve(request, responder));
+        }
+    }
+
+    private void reserve(DataRequest.Reserve request, Consumer<Response> responder) {
+        leadership.propose(
+                new Command.ReserveMailbox(
+                        request.mailboxId(), request.moveId(), request.name(), request.sourceShardId()),
+                0,
+                response -> {
+                    audit.request();
+                    responder.accept(response);
+                });
+    }
+
+    private boolean refuseIfDiskFull(Consumer<Response> responder) {
+        boolean isFull = leadership.log.isDiskFull();
+        if (isFull) {
+            responder.accept(new Failure(
+                    ErrorCode.DISK_FULL, "the disk of destination shard " + leadership.context.shardId() + " is full"));
+        }
+        return isFull;
+    }
+
+    /** Only the source's committed state can end a reservation. A timeout cannot, since the mailbox may have departed. */
+    private void auditReservations() {
+        long previousHighestId = highestAuditedId;
+        for (Reservation reservation : leadership.state.reservations.values()) {
+            Reservation.Header header = reservation.header();
+            long mailboxId = reservation.mailbox().id;
+            highestAuditedId = Math.max(highestAuditedId, header.id());
+            if (header.id() <= previousHighestId && queriedReservationIds.add(header.id())) {
+                leadership.callShard(
+                        header.sourceShardId(),
+                        new DataRequest.QueryMove(mailboxId, header.moveId(), header.id()),
+                        response -> {
+                            queriedReservationIds.remove(header.id());
+                            if (response instanceof DataResponse.MoveState move && !move.active()) {
+                                leadership.propose(new Command.CancelReservation(mailboxId, header.id()));
+                            }
+                        });
+            }
+            audit.request();
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package io.postrider.core.shard.move;
+
+import io.postrider.core.mailbox.ChangeTracker;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxPart;
+import io.postrider.core.mailbox.MailboxWriter;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.TcpSlowStart;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Streams a mailbox to its reservation: all of it at first, and in each later round what has changed. */
+final class MailboxTransfer {
+    private static final int MAX_CHUNKS_IN_FLIGHT = 6;
+    private static final long RETRY_DELAY_MS = 100;
+    private static final long MAX_PRE_COPIED_OUTBOX_BYTES = 2 << 20;
+
+    private final Leadership leadership;
+    private final Mailbox mailbox;
+    private final int destinationShardId;
+    private final long reservationId;
+    private final int chunkBytes;
+    private final ArrayDeque<MailboxPart> parts = new ArrayDeque<>();
+    /** For each header in {@link #parts}, the large code that it omits. */
+    private final ArrayDeque<List<GroupCode>> headerCodes = new ArrayDeque<>();
+
+    private final ArrayDeque<SentChunk> unconfirmed = new ArrayDeque<>();
+    private Runnable onRoundCopied = () -> {};
+    private @Nullable Consumer<Failure> onRefused;
+    private int nextChunkIndex;
+    private long copiedOffset;
+    private long copiedOutboxBytes;
+    private long roundEndOffset;
+    private boolean hasUnsentData;
+    private long lastProgressMs;
+
+    private static final class SentChunk {
+        final DataRequest.CopyChunk request;
+        /** Null after the destination refused the chunk because an earlier one was missing. */
+        @Nullable
+        Cancellable call;
+
+        SentChunk(DataRequest.CopyChunk request) {
+            this.request = request;
+        }
+    }
+
+    MailboxTransfer(Leadership leadership, Mailbox mailbox, int destinationShardId, long reservationId) {
+        this.leadership = leadership;
+        this.mailbox = mailbox;
+        this.destinationShardId = destinationShardId;
+        this.reservationId = reservationId;
+        chunkBytes = leadership.context.settings().chunkBytes();
+        lastProgressMs = leadership.getMonotonicMs();
+    }
+
+    boolean isBusy() {
+        return hasUnsentData || !unconfirmed.isEmpty();
+    }
+
+    long getLastProgressMs() {
+        return lastProgressMs;
+    }
+
+    long estimateRemainingBytes() {
+        if (mailbox.changeTracker == null) {
+            return MailboxWriter.estimateBulkBytes(mailbox) + mailbox.getUndeliveredBytes();
+        }
+        Inbox inbox = mailbox.inbox;
+        long eventCount = inbox.getNextOffset() - Math.max(copiedOffset, inbox.getFirstOffset());
+        return mailbox.changeTracker.estimateBytes()
+                + inbox.getByteCount() * eventCount / Math.max(1, inbox.getNextOffset() - inbox.getFirstOffset());
+    }
+
+    /** Returns whether the outbox has outgrown the TCP window that the rounds so far have opened for it. */
+    boolean hasOutboxOutgrownWindow() {
+        long outboxBytes = mailbox.getUndeliveredBytes();
+        return outboxBytes > TcpSlowStart.INITIAL_WINDOW_BYTES + 2 * copiedOutboxBytes
+                && outboxBytes <= MAX_PRE_COPIED_OUTBOX_BYTES;
+    }
+
+    /** Copies the current state of the mailbox, which keeps serving. */
+    void copyRound(Runnable onCopied, Consumer<Failure> onFailure) {
+        MailboxWriter writer = captureChanges();
+        if (hasOutboxOutgrownWindow()) {
+            // The remainder replaces this copy, which only widens the connection's TCP window to fit it.
+            writer.writeOutbox(mailbox);
+            copiedOutboxBytes = mailbox.getUndeliveredBytes();
+        }
+        onRefused = onFailure;
+        startRound(onCopied);
+    }
+
+    /** Completes the copy of the departed mailbox. This cannot fail, and is retried until the mailbox has arrived. */
+    void copyRemainder(Runnable onArrived) {
+        captureChanges().writeRemainder(mailbox);
+        mailbox.changeTracker = null;
+        onRefused = null;
+        startRound(onArrived);
+    }
+
+    void cancel() {
+        confirmChunks(Integer.MAX_VALUE);
+        hasUnsentData = false;
+        mailbox.changeTracker = null;
+    }
+
+    private MailboxWriter captureChanges() {
+        List<GroupCode> codes = new ArrayList<>();
+        headerCodes.add(codes);
+        MailboxWriter writer = new MailboxWriter(
+                chunkBytes, parts::add, definition -> definition.code().isLarge() && codes.add(definition.code()));
+        if (mailbox.changeTracker == null) {
+            writer.writeBulk(mailbox);
+            mailbox.changeTracker = new ChangeTracker();
+        } else {
+            mailbox.changeTracker.writeChanges(mailbox, writer);
+        }
+        return writer;
+    }
+
+    private void startRound(Runnable onCopied) {
+        onRoundCopied = onCopied;
+        roundEndOffset = mailbox.inbox.getNextOffset();
+        hasUnsentData = true;
+        sendChunks();
+    }
+
+    private void sendChunks() {
+        while (hasUnsentData && unconfirmed.size() < MAX_CHUNKS_IN_FLIGHT) {
+            List<GroupCode> codes = new ArrayList<>();
+            Slice content = encodeChunk(codes);
+            hasUnsentData = !parts.isEmpty() || copiedOffset < roundEndOffset;
+            SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
+                    mailbox.id,
+                    reservationId,
+                    leadership.term,
+                    nextChunkIndex++,
+                    onRefused == null && !hasUnsentData,
+                    content,
+                    codes));
+            unconfirmed.add(chunk);
+            send(chunk);
+        }
+    }
+
+    /** Adds the code that the chunk needs to {@code codes}. */
+    private Slice encodeChunk(List<GroupCode> codes) {
+        ByteWriter chunk = new ByteWriter(1024);
+        while (!parts.isEmpty() && chunk.getSize() < chunkBytes) {
+            if (parts.getFirst() instanceof MailboxPart.Header) {
+                codes.addAll(headerCodes.removeFirst());
+            }
+            MailboxPart.CODEC.write(chunk, parts.removeFirst());
+        }
+        copiedOffset = Math.max(copiedOffset, mailbox.inbox.getFirstOffset());
+        if (chunk.getSize() < chunkBytes && copiedOffset < roundEndOffset) {
+            MailboxPart.Events events = mailbox.inbox.readEvents(copiedOffset, chunkBytes - chunk.getSize());
+            MailboxPart.CODEC.write(chunk, events);
+            copiedOffset = events.nextOffset();
+        }
+        return chunk.toSlice();
+    }
+
+    private void send(SentChunk chunk) {
+        chunk.call = leadership.callShard(destinationShardId, chunk.request, response -> onResponse(chunk, response));
+    }
+
+    private void onResponse(SentChunk chunk, Response response) {
+        chunk.call = null;
+        if (!(response instanceof DataResponse.Copied copied)) {
+            if (onRefused == null) {
+                chunk.call = leadership.schedule(RETRY_DELAY_MS, () -> send(chunk));
+            } else {
+                onRefused.accept((Failure) response);
+            }
+        } else if (copied.nextChunkIndex() >= 0) {
+            onProgress(copied.nextChunkIndex());
+        } else if (onRefused == null) {
+            // The reservation of a departed mailbox ends only with its arrival.
+            cancel();
+            onRoundCopied.run();
+        } else {
+            onRefused.accept(new Failure(
+                    ErrorCode.MOVE_ABORTED,
+                    "destination shard " + destinationShardId + " has no reservation for '" + mailbox.name + "'"));
+        }
+    }
+
+    private void onProgress(int expectedIndex) {
+        confirmChunks(expectedIndex);
+        if (!unconfirmed.isEmpty() && unconfirmed.getFirst().call == null) {
+            unconfirmed.stream().filter(chunk -> chunk.call == null).forEach(this::send);
+        }
+        sendChunks();
+        if (!isBusy()) {
+            onRoundCopied.run();
+        }
+    }
+
+    private void confirmChunks(int expectedIndex) {
+        while (!unconfirmed.isEmpty() && unconfirmed.getFirst().request.chunkIndex() < expectedIndex) {
+            Cancellable call = unconfirmed.removeFirst().call;
+            if (call != null) {
+                call.cancel();
+            }
+            lastProgressMs = leadership.getMonotonicMs();
+        }
+    }
+}

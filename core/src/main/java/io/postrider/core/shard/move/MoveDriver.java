@@ -1,0 +1,139 @@
+package io.postrider.core.shard.move;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.cleanup.CleanupDriver;
+import io.postrider.core.shard.outbox.OutboxDriver;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Departure;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Response;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one {@link OutgoingMove} running for each move that the source's state shows as unfinished. */
+public final class MoveDriver {
+    /** Mailboxes whose senders are refused until the copy has caught up. */
+    public final Set<Long> throttledMailboxIds = new HashSet<>();
+
+    final HandlerScheduler scheduler;
+    final OutboxDriver outboxes;
+    public final HeldAppendQueue heldAppends;
+
+    private final Leadership leadership;
+    private final CleanupDriver cleanup;
+    private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
+    private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
+
+    public MoveDriver(Leadership leadership, HandlerScheduler scheduler, OutboxDriver outboxes, CleanupDriver cleanup) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        this.outboxes = outboxes;
+        this.cleanup = cleanup;
+        heldAppends = new HeldAppendQueue(leadership);
+    }
+
+    /** Returns whether new messages must wait, because the mailbox is about to depart or arrive. */
+    public boolean isHeld(long mailboxId) {
+        OutgoingMove move = servedMoves.get(mailboxId);
+        return move != null
+                ? move.holdsMessages()
+                : !leadership.state.reservations.isEmpty() && leadership.state.reservations.containsKey(mailboxId);
+    }
+
+    public boolean hasMoves() {
+        return !servedMoves.isEmpty() || !leadership.state.reservations.isEmpty();
+    }
+
+    public @Nullable OutgoingMove findMove(Mailbox mailbox) {
+        return servedMoves.get(mailbox.id);
+    }
+
+    /** Returns the moves of the mailboxes that have a run in {@code runs}. */
+    public List<OutgoingMove> findMoves(Slice runs) {
+        if (servedMoves.isEmpty()) {
+            return List.of();
+        }
+        Set<OutgoingMove> moves = new LinkedHashSet<>();
+        int end = runs.offset() + runs.length();
+        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+            OutgoingMove move = servedMoves.get(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
+            if (move != null) {
+                moves.add(move);
+            }
+        }
+        return List.copyOf(moves);
+    }
+
+    public List<OutgoingMove> listMoves() {
+        List<OutgoingMove> moves = new ArrayList<>(departedMoves);
+        moves.addAll(servedMoves.values());
+        return moves;
+    }
+
+    public void onMailboxChanged(Mailbox mailbox) {
+        OutgoingMove move = servedMoves.get(mailbox.id);
+        if (move != null && mailbox.isMoving(move.moveId)) {
+            move.advance();
+        } else if (move != null || !mailbox.moves.isEmpty()) {
+            onMailboxRemoved(mailbox);
+            if (!mailbox.moves.isEmpty()) {
+                OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
+                servedMoves.put(mailbox.id, next);
+                next.start();
+            }
+        }
+    }
+
+    public void onMailboxRemoved(Mailbox mailbox) {
+        OutgoingMove move = servedMoves.remove(mailbox.id);
+        if (move != null) {
+            move.cancel();
+        }
+        throttledMailboxIds.remove(mailbox.id);
+        heldAppends.releaseBatches(mailbox.id);
+    }
+
+    public void onDeparted(Departure departure) {
+        OutgoingMove move = servedMoves.get(departure.mailbox().id);
+        if (move != null && move.mailbox == departure.mailbox()) {
+            servedMoves.remove(departure.mailbox().id);
+        } else {
+            move = new OutgoingMove(leadership, this, departure.mailbox());
+        }
+        departedMoves.add(move);
+        move.deliver(departure);
+    }
+
+    void onArrived(OutgoingMove move, Departure departure) {
+        departedMoves.remove(move);
+        leadership.counters.completedMoves++;
+        cleanup.releaseDeparture(departure);
+    }
+
+    /** A negative answer lets the directory remove the name, so it must come from current state. */
+    public void onQuery(DataRequest.QueryMailbox query, Consumer<Response> responder) {
+        leadership.log.confirmLeadership(() ->
+                responder.accept(new DataResponse.MailboxPresence(leadership.state.getPresence(query.mailboxId()))));
+    }
+
+    /** A negative answer cancels the reservation, so it must come from state that is known to be current. */
+    public void onQuery(DataRequest.QueryMove query, Consumer<Response> responder) {
+        leadership.log.confirmLeadership(() -> {
+            Mailbox mailbox = leadership.state.findMailbox(query.mailboxId());
+            Departure departure = leadership.state.departures.get(new Departure.Key(query.mailboxId(), query.moveId()));
+            responder.accept(new DataResponse.MoveState((mailbox != null && mailbox.isMoving(query.moveId()))
+                    || (departure != null && departure.reservationId() == query.reservationId())));
+        });
+    }
+}

@@ -1,0 +1,291 @@
+package io.postrider.core.shard.move;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.scheduling.LanePolicy;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Departure;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.TcpSlowStart;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source's side of one move: reserve, copy in rounds while the mailbox serves, depart, and deliver the remainder.
+ *
+ * <p>None of this progress is replicated. A new leader reserves again, or copies a departed mailbox from the start.
+ */
+public final class OutgoingMove {
+    private static final long STALL_TIMEOUT_MS = 15_000;
+    private static final long PROGRESS_CHECK_INTERVAL_MS = 2000;
+    private static final int ROUNDS_BEFORE_THROTTLING = 6;
+    private static final int MAX_ROUNDS = 10;
+
+    /** A round that takes this long indicates a slow link, on which the remainder would lengthen the pause. */
+    private static final long SLOW_ROUND_MS = 50;
+
+    private static final long MAX_DRAIN_MS = 50;
+    private static final long MAX_DRAINED_BYTES = 4 << 20;
+
+    public final Mailbox mailbox;
+    final long moveId;
+    public final int destinationShardId;
+    public final long startMs;
+    public final StreamWait streamWait;
+
+    private final Leadership leadership;
+    private final MoveDriver driver;
+    private final HandlerWait handlerWait;
+
+    private Phase phase = Phase.RESERVING;
+    private Cancellable reservation = Cancellable.NONE;
+    private Cancellable stallCheck = Cancellable.NONE;
+    private @Nullable MailboxTransfer transfer;
+    private long reservationId;
+    private int roundCount;
+    private long roundStartMs;
+    private long roundBytes = Long.MAX_VALUE;
+    private long lastHandlerWaitMs;
+    private boolean isBusy;
+    private boolean hasAwaitedGap;
+    private boolean areAppendsApplied;
+    private @Nullable Cancellable drainTimer;
+
+    /** The progress of the move. */
+    enum Phase {
+        RESERVING,
+        COPYING,
+        DEPARTING,
+        ABORTING
+    }
+
+    OutgoingMove(Leadership leadership, MoveDriver driver, Mailbox mailbox) {
+        this.leadership = leadership;
+        this.driver = driver;
+        this.mailbox = mailbox;
+        moveId = mailbox.moveId;
+        destinationShardId = mailbox.moves.getFirst().move().destinationShardId();
+        startMs = leadership.getMonotonicMs();
+        lastHandlerWaitMs = startMs;
+        handlerWait = new HandlerWait(mailbox);
+        streamWait = new StreamWait(leadership);
+    }
+
+    public String getPhaseName() {
+        return phase.name().toLowerCase(Locale.ROOT);
+    }
+
+    public long getLastProgressMs() {
+        return transfer == null ? startMs : Math.max(lastHandlerWaitMs, transfer.getLastProgressMs());
+    }
+
+    public long getIdleMs() {
+        return leadership.getMonotonicMs() - getLastProgressMs();
+    }
+
+    void start() {
+        for (Group group : mailbox.groups) {
+            handlerWait.addGroup(group);
+            driver.scheduler.requestCommit(group, group.getStartedOffset());
+        }
+        isBusy = StreamWait.mayHaveStream(mailbox);
+        if (isBusy) {
+            // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
+            // connection.
+            streamWait.awaitAcceptance(this::reserveDestination);
+        } else {
+            reserveDestination();
+        }
+        stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
+    }
+
+    private void reserveDestination() {
+        List<GroupSpec> groups = Arrays.stream(mailbox.groups)
+                .map(group -> group.getLatestDefinition().toSpec())
+                .toList();
+        reservation = leadership.callShard(
+                destinationShardId,
+                new DataRequest.Reserve(
+                        mailbox.id,
+                        moveId,
+                        mailbox.name,
+                        leadership.context.shardId(),
+                        leadership.context.node(),
+                        groups,
+                        mailbox.controller,
+                        mailbox.copyWarmUpSample(leadership.context.settings().busyMessageCount()),
+                        mailbox.getRoutes().stream()
+                                .limit(ArrivalWarmUp.MAX_DESTINATIONS)
+                                .map(route -> route.destination)
+                                .toList()),
+                this::onReserved);
+    }
+
+    /** Starts the next round or proposes the departure, if the current round and the running handlers are done. */
+    void advance() {
+        if (phase != Phase.COPYING || transfer == null || transfer.isBusy() || streamWait.isWaiting()) {
+            return;
+        }
+        if (drainTimer != null) {
+            departIfDrained();
+            return;
+        }
+        long remainingBytes = transfer.estimateRemainingBytes();
+        int chunkBytes = leadership.context.settings().chunkBytes();
+        // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
+        boolean isRemainderSmall = remainingBytes
+                <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
+        if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
+            if (++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) {
+                driver.throttledMailboxIds.add(mailbox.id);
+            }
+            roundBytes = remainingBytes;
+            roundStartMs = leadership.getMonotonicMs();
+            transfer.copyRound(this::advance, this::abortMove);
+        } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
+            hasAwaitedGap = true;
+            streamWait.awaitGap(this::advance);
+        } else if (!handlerWait.tryStopGroups(leadership.getMonotonicMs() - startMs)) {
+            lastHandlerWaitMs = leadership.getMonotonicMs();
+        } else if (mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES
+                && (isLinkSlow() || (isBusy && hasOnlyFastGroups()))) {
+            startDraining();
+        } else {
+            proposeDeparture();
+        }
+    }
+
+    /** Returns whether new messages should wait for the departure. */
+    boolean holdsMessages() {
+        return drainTimer != null || phase == Phase.DEPARTING;
+    }
+
+    private boolean isLinkSlow() {
+        return roundCount > 0 && transfer != null && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
+    }
+
+    private boolean hasOnlyFastGroups() {
+        return mailbox.hasGroups()
+                && Arrays.stream(mailbox.groups)
+                        .allMatch(group -> group.laneIndex == LanePolicy.SHARED_LANE
+                                && group.error == null
+                                && !leadership.growth.isPaused(group));
+    }
+
+    /** A saturated source copies little faster than it accepts, so only throttling can end its rounds. */
+    private boolean isConverging(long remainingBytes) {
+        return remainingBytes
+                <= Math.max(roundBytes / 2, 4L * leadership.context.settings().chunkBytes());
+    }
+
+    private void startDraining() {
+        drainTimer = leadership.schedule(MAX_DRAIN_MS, this::proposeDeparture);
+        // The empty batch applies after all batches that are already proposed.
+        leadership.propose(new Command.AppendRuns(Slice.EMPTY), 0, _ -> {
+            areAppendsApplied = true;
+            leadership.execute(this::advance);
+        });
+        for (Group group : mailbox.groups) {
+            // Includes a batch that the predictor has yet to see.
+            driver.scheduler.requestCommit(group, mailbox.inbox.getPredictedOffset() + 1);
+        }
+    }
+
+    private void departIfDrained() {
+        // Only on a slow link is it worth waiting for subscribers too.
+        boolean isDrained = mailbox.inbox.getByteCount() <= TcpSlowStart.INITIAL_WINDOW_BYTES / 2
+                || (!isLinkSlow()
+                        && Arrays.stream(mailbox.groups)
+                                .allMatch(group -> group.cursor == mailbox.inbox.getNextOffset()));
+        if (areAppendsApplied && isDrained) {
+            proposeDeparture();
+            return;
+        }
+        for (Group group : mailbox.groups) {
+            driver.scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
+        }
+    }
+
+    private void proposeDeparture() {
+        phase = Phase.DEPARTING;
+        // The destination would repeat unconfirmed sends before it could deliver a new one.
+        driver.outboxes.proposeConfirmations();
+        leadership.propose(new Command.Depart(
+                mailbox.id, moveId, reservationId, driver.scheduler.timers.prepareDeparture(mailbox)));
+        stopDraining();
+    }
+
+    private void stopDraining() {
+        if (drainTimer != null) {
+            drainTimer.cancel();
+            drainTimer = null;
+        }
+    }
+
+    void deliver(Departure departure) {
+        phase = Phase.DEPARTING;
+        stallCheck.cancel();
+        if (isBusy) {
+            leadership.entries.onStreamRemoved();
+        }
+        if (transfer == null) {
+            transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, departure.reservationId());
+        }
+        transfer.copyRemainder(() -> driver.onArrived(this, departure));
+    }
+
+    void cancel() {
+        phase = Phase.ABORTING;
+        stopDraining();
+        streamWait.cancel();
+        handlerWait.releaseGroups();
+        reservation.cancel();
+        stallCheck.cancel();
+        if (transfer != null) {
+            transfer.cancel();
+        }
+    }
+
+    private void onReserved(Response response) {
+        if (response instanceof DataResponse.Reserved reserved) {
+            phase = Phase.COPYING;
+            reservationId = reserved.reservationId();
+            transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, reservationId);
+            advance();
+        } else {
+            abortMove((Failure) response);
+        }
+    }
+
+    private void checkProgress() {
+
+        advance();
+        if (phase == Phase.DEPARTING) {
+            return;
+        }
+        if (getIdleMs() < STALL_TIMEOUT_MS) {
+            stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
+        } else {
+            abortMove(new Failure(
+                    ErrorCode.MOVE_ABORTED,
+                    "destination shard " + destinationShardId + " of '" + mailbox.name + "' did not answer for "
+                            + STALL_TIMEOUT_MS + " ms"));
+        }
+    }
+
+    private void abortMove(Failure failure) {
+        cancel();
+        driver.heldAppends.releaseBatches(mailbox.id);
+        leadership.propose(new Command.AbortMove(mailbox.id, moveId, failure));
+    }
+}

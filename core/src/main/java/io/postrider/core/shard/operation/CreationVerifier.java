@@ -1,0 +1,62 @@
+package io.postrider.core.shard.operation;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.SpecHash;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Refusals;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether an existing mailbox is the one that a repeated creation asks for. */
+final class CreationVerifier {
+    private final Leadership leadership;
+    private Operation.@Nullable VerifyCreation hashedCreation;
+    private long specHash;
+
+    CreationVerifier(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    /** Accepts the spec with which the mailbox was created, its current one, and one without groups or a controller. */
+    OperationResult verifyMailbox(Mailbox mailbox, Operation.VerifyCreation creation) {
+        if (mailbox.deleting) {
+            return Refusals.describeDeletion(mailbox.name);
+        }
+        if (!creation.equals(hashedCreation)) {
+            hashedCreation = creation;
+            specHash = SpecHash.computeHash(creation.groups(), creation.controller(), leadership.context.getLimits());
+        }
+        boolean isEmpty = creation.groups().isEmpty() && creation.controller() == null;
+        String difference = isEmpty || specHash == mailbox.specHash ? null : findDifference(mailbox, creation);
+        return difference == null
+                ? OperationResult.COMPLETED
+                : new Failure(ErrorCode.GROUP_CONFLICT, "mailbox '" + mailbox.name + "' exists, but " + difference);
+    }
+
+    private @Nullable String findDifference(Mailbox mailbox, Operation.VerifyCreation creation) {
+        for (GroupDefinition definition : leadership.defineGroups(creation.groups())) {
+            Group group = mailbox.findGroup(definition.name());
+            if (group == null || group.isDetaching()) {
+                return "has no group '" + definition.name() + "'; use attachGroup";
+            }
+            if (!group.getLatestDefinition().isEquivalentTo(definition)) {
+                return "its group '" + definition.name() + "' has other code, params or options; use replaceGroup";
+            }
+        }
+        for (Group group : mailbox.groups) {
+            if (!group.isDetaching()
+                    && creation.groups().stream().noneMatch(spec -> spec.name().equals(group.getName()))) {
+                return "also has the group '" + group.getName() + "'; use detachGroup";
+            }
+        }
+        return Objects.equals(mailbox.controller, creation.controller())
+                ? null
+                : "its controller differs; use setController";
+    }
+}

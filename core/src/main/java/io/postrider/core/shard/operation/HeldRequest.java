@@ -1,0 +1,166 @@
+package io.postrider.core.shard.operation;
+
+import io.postrider.core.mailbox.Briefcase;
+import io.postrider.core.mailbox.Diagnostics;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.StageLatency.Stage;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code Execute} request. It is answered when all items are finished, or after a short time with some pending. */
+final class HeldRequest {
+    private static final long MAX_HOLD_MS = 250;
+    private static final long MAX_HOLD_AFTER_RESULT_MS = 20;
+    private static final long MAX_RESPONSE_BYTES = 4 << 20;
+
+    final List<Item> items = new ArrayList<>();
+
+    private final Leadership leadership;
+    private final Consumer<HeldRequest> onAnswered;
+    private final Consumer<Response> responder;
+    private Cancellable deadline = Cancellable.NONE;
+    private long holdMs = Long.MAX_VALUE;
+    private int finishedCount;
+    private long responseBytes;
+    private boolean holding;
+    private boolean answered;
+
+    /** An operation on one mailbox. */
+    final class Item {
+        final Operation operation;
+        final DataRequest.Item request;
+        long resumeToken;
+        /** What the answer will report. It is provisional until the item is finished. */
+        OperationResult result;
+
+        boolean finished;
+        boolean isLogged;
+
+        /** The device whose patterns have not yet been compared with the mailbox's name. */
+        @Nullable
+        Principal uncheckedPrincipal;
+
+        private Item(Operation operation, DataRequest.Item request) {
+            this.operation = operation;
+            this.request = request;
+            resumeToken = request.resumeToken();
+            result = new OperationResult.Pending(resumeToken, 0);
+        }
+
+        boolean isOpen() {
+            return !finished && !answered;
+        }
+
+        boolean isResponseFull() {
+            return responseBytes >= MAX_RESPONSE_BYTES;
+        }
+
+        void finish(OperationResult finalResult) {
+            result = finalResult;
+            finished = true;
+            finishedCount++;
+            responseBytes += measureResult(finalResult);
+            if (finalResult instanceof OperationResult.Messages page
+                    && page.records().length() > 0) {
+                long acceptedAtMs = LittleEndian.getLong(
+                        page.records().array(), page.records().offset() + Long.BYTES + EventRecord.ACCEPTED_AT_MS);
+                leadership.counters.stages.addSample(
+                        Stage.SUBSCRIPTION,
+                        TimeUnit.MILLISECONDS.toNanos(leadership.context.loop().getWallClockMs() - acceptedAtMs));
+            }
+            if (holding) {
+                limitHold(getHoldAfterResultMs());
+            }
+        }
+
+        private OperationResult getResult() {
+            return isLogged && result instanceof OperationResult.NotHere notHere
+                    ? new OperationResult.NotHere(notHere.hint(), true)
+                    : result;
+        }
+
+        /** Messages wait for these results, so they are not held for the sake of other items. */
+        private long getHoldAfterResultMs() {
+            return operation instanceof Operation.Poll
+                            || operation instanceof Operation.Locate
+                            || operation instanceof Operation.OpenChannel
+                            || result instanceof OperationResult.NotHere
+                    ? 0
+                    : MAX_HOLD_AFTER_RESULT_MS;
+        }
+    }
+
+    HeldRequest(Leadership leadership, Consumer<HeldRequest> onAnswered, Consumer<Response> responder) {
+        this.leadership = leadership;
+        this.onAnswered = onAnswered;
+        this.responder = responder;
+    }
+
+    List<Item> addItems(DataRequest.OperationGroup group) {
+        List<Item> added = group.items().stream()
+                .map(item -> new Item(group.operation(), item))
+                .toList();
+        items.addAll(added);
+        return added;
+    }
+
+    /** Starts the countdown to the answer, after every item has been evaluated once. */
+    void hold(int longHoldMs) {
+        holding = true;
+        limitHold(items.stream()
+                .filter(item -> item.finished)
+                .mapToLong(Item::getHoldAfterResultMs)
+                .min()
+                .orElse(Math.max(MAX_HOLD_MS, longHoldMs)));
+    }
+
+    private void limitHold(long maxHoldMs) {
+        if (finishedCount == items.size()) {
+            sendResponse();
+        } else if (maxHoldMs < holdMs) {
+            holdMs = maxHoldMs;
+            deadline.cancel();
+            deadline = leadership.schedule(maxHoldMs, this::sendResponse);
+        }
+    }
+
+    private void sendResponse() {
+        answered = true;
+        deadline.cancel();
+        onAnswered.accept(this);
+        responder.accept(
+                new DataResponse.Executed(items.stream().map(Item::getResult).toList()));
+    }
+
+    private static long measureResult(OperationResult result) {
+        return switch (result) {
+            case OperationResult.BriefcaseValue value -> Briefcase.measureChange(value.briefcase());
+            case OperationResult.Detached detached ->
+                detached.briefcase() == null ? 0 : Briefcase.measureChange(detached.briefcase());
+            case OperationResult.Messages messages -> messages.records().length();
+            case OperationResult.DeadLetters letters ->
+                letters.deadLetters().stream()
+                        .mapToLong(Diagnostics::measureDeadLetter)
+                        .sum();
+            case OperationResult.LogLines log ->
+                log.lines().stream()
+                        .mapToLong(line -> 2L * Long.BYTES
+                                + line.group().length()
+                                + line.text().length())
+                        .sum();
+            default -> 0;
+        };
+    }
+}

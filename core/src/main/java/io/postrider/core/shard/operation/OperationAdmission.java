@@ -1,0 +1,153 @@
+package io.postrider.core.shard.operation;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.policy.PolicyService;
+import io.postrider.core.shard.operation.HeldRequest.Item;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks the code, the heap and the controllers, and then logs each change or its refusal. The first copy of a request in
+ * the log decides the result of all copies.
+ */
+final class OperationAdmission {
+    private final Leadership leadership;
+    /** The retransmissions of each request in progress. They wait, so that slow controllers do not run again. */
+    private final Map<DataRequest.Item, List<Runnable>> waitingCopies = new HashMap<>();
+
+    OperationAdmission(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    /** Runs {@code onDone} when each item is finished or its result follows from the state, unless the term ends first. */
+    void submitChange(Operation operation, List<Item> items, Runnable onDone) {
+        if (!(operation instanceof Operation.Deduplicated)) {
+            checkItems(operation, items, onDone);
+            return;
+        }
+        for (Item item : items) {
+            List<Runnable> copies = waitingCopies.get(item.request);
+            if (copies != null) {
+                copies.add(() -> submitChange(operation, items, onDone));
+                return;
+            }
+        }
+        List<Item> newItems =
+                items.stream().filter(item -> !isLogged(item.request)).toList();
+        List<Runnable> copies = new ArrayList<>();
+        newItems.forEach(item -> waitingCopies.put(item.request, copies));
+        checkItems(operation instanceof Operation.Move move ? excludeDisplacedShard(move) : operation, newItems, () -> {
+            newItems.forEach(item -> waitingCopies.remove(item.request));
+            onDone.run();
+            copies.forEach(Runnable::run);
+        });
+    }
+
+    /** The caller assumes that each shard is on its preferred leader, but this one may have failed over out of the target. */
+    private Operation.Move excludeDisplacedShard(Operation.Move move) {
+        if (move.target().matchesNode(leadership.context.node())) {
+            return move;
+        }
+        List<Integer> shardIds = move.acceptableShardIds().stream()
+                .filter(shardId -> shardId != leadership.state.shardId)
+                .toList();
+        return new Operation.Move(move.destinationShardId(), shardIds, move.target());
+    }
+
+    private boolean isLogged(DataRequest.Item request) {
+        Mailbox mailbox = leadership.state.findMailbox(request.mailboxId());
+        return mailbox != null && mailbox.requests.find(request.requestId()) != null;
+    }
+
+    private void checkItems(Operation operation, List<Item> items, Runnable onDone) {
+        if (items.isEmpty()) {
+            onDone.run();
+            return;
+        }
+        leadership.prepareGroups(OperationValidator.getGroups(operation), Slice.EMPTY, codeFailure -> {
+            Map<Item, Operation> verdicts = new LinkedHashMap<>();
+            List<Item> checkedItems = new ArrayList<>();
+            List<PolicyService.Check> checks = new ArrayList<>();
+            for (Item item : items) {
+                Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+                if (mailbox == null) {
+                    // The controller of a mailbox that arrives before the entry applies would not have seen the item.
+                    continue;
+                }
+                Failure failure =
+                        codeFailure != null ? codeFailure : leadership.growth.checkOperation(mailbox, operation);
+                verdicts.put(item, failure == null ? operation : new Operation.Refuse(failure));
+                if (failure == null) {
+                    for (PolicyService.Check check :
+                            OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {
+                        checks.add(check);
+                        checkedItems.add(item);
+                    }
+                }
+            }
+            leadership.context.policy().check(checks, reasons -> {
+                for (int index = reasons.size() - 1; index >= 0; index--) {
+                    if (reasons.get(index) != null) {
+                        Failure veto = new Failure(
+                                ErrorCode.VETOED, checks.get(index).hook() + " refused: " + reasons.get(index));
+                        verdicts.put(checkedItems.get(index), new Operation.Refuse(veto));
+                    }
+                }
+                if (!leadership.hasEnded()) {
+                    logVerdicts(verdicts, onDone);
+                }
+            });
+        });
+    }
+
+    private void logVerdicts(Map<Item, Operation> verdicts, Runnable onDone) {
+        Map<Operation, List<Item>> itemsByVerdict = new LinkedHashMap<>();
+        verdicts.forEach((item, verdict) -> {
+            if (verdict instanceof Operation.Refuse refusal && !(item.operation instanceof Operation.Deduplicated)) {
+                // A channel that a late copy opens has no messages.
+                item.finish(refusal.failure());
+            } else {
+                itemsByVerdict.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(item);
+            }
+        });
+        if (itemsByVerdict.isEmpty()) {
+            onDone.run();
+        }
+        int[] remainingCount = {itemsByVerdict.size()};
+        itemsByVerdict.forEach((verdict, items) -> proposeOperation(verdict, items, () -> {
+            if (--remainingCount[0] == 0) {
+                leadership.execute(onDone);
+            }
+        }));
+    }
+
+    private void proposeOperation(Operation operation, List<Item> items, Runnable onApplied) {
+        List<DataRequest.Item> requests =
+                items.stream().map(item -> item.request).toList();
+        leadership.propose(
+                new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
+                24L * items.size(),
+                response -> {
+                    List<OperationResult> results = ((DataResponse.Executed) response).results();
+                    for (int index = 0; index < results.size(); index++) {
+                        items.get(index).isLogged = true;
+                        if (!(results.get(index) instanceof OperationResult.Pending)) {
+                            items.get(index).finish(results.get(index));
+                        }
+                    }
+                    onApplied.run();
+                });
+    }
+}

@@ -1,0 +1,273 @@
+package io.postrider.core.shard.operation;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Diagnostics;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.cleanup.CleanupDriver;
+import io.postrider.core.shard.move.MoveDriver;
+import io.postrider.core.shard.move.OutgoingMove;
+import io.postrider.core.shard.operation.HeldRequest.Item;
+import io.postrider.core.shard.report.Descriptions;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.DeletionRules;
+import io.postrider.core.state.Failures;
+import io.postrider.core.state.Ownership;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the results of reads, and of changes that finish later, from the applied state. */
+public final class OperationEvaluator {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private final Leadership leadership;
+    private final ShardState state;
+    private final HandlerScheduler scheduler;
+    private final MoveDriver moves;
+    private final CleanupDriver cleanup;
+    private final CreationVerifier creations;
+
+    public OperationEvaluator(
+            Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, CleanupDriver cleanup) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        this.moves = moves;
+        this.cleanup = cleanup;
+        state = leadership.state;
+        creations = new CreationVerifier(leadership);
+    }
+
+    /** Accepted messages never change, so a deposed leader can return fewer of them but no wrong one. */
+    boolean toleratesStaleState(Item item) {
+        Mailbox mailbox = state.findMailbox(item.request.mailboxId());
+        return item.operation instanceof Operation.Poll poll
+                && mailbox != null
+                && mailbox.findSubscription(poll.name()) != null;
+    }
+
+    /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
+    void evaluate(Item item) {
+        if (item.operation instanceof Operation.ListRedirects) {
+            item.finish(scheduler.timers.listRedirects(item.request.mailboxId()));
+            return;
+        }
+        Mailbox mailbox = state.findMailbox(item.request.mailboxId());
+        OperationResult result = item.isResponseFull()
+                ? requestRetry(item, leadership.context.loop().getNanoTime())
+                : mailbox == null ? evaluateAbsent(item) : evaluatePresent(item, mailbox);
+        if (result != null) {
+            item.finish(result);
+        } else if (mailbox != null) {
+            item.result = requestRetry(item, measureProgress(item, mailbox));
+        }
+    }
+
+    private static OperationResult requestRetry(Item item, long progress) {
+        return new OperationResult.Pending(item.resumeToken, progress);
+    }
+
+    private long measureProgress(Item item, Mailbox mailbox) {
+        if (item.operation instanceof Operation.Move) {
+            OutgoingMove move = moves.findMove(mailbox);
+            return mailbox.moveId + (move == null ? 0 : move.getLastProgressMs());
+        }
+        String groupName = switch (item.operation) {
+            case Operation.DetachGroup detach -> detach.group();
+            case Operation.GetBriefcase get -> get.group();
+            default -> null;
+        };
+        long endOffset = item.resumeToken == 0 ? Long.MAX_VALUE : item.resumeToken - 1;
+        long progress = mailbox.outbox == null || groupName != null ? 0 : mailbox.outbox.getCompletedCount();
+        for (Group group : mailbox.groups) {
+            progress += groupName == null || groupName.equals(group.getName()) ? Math.min(group.cursor, endOffset) : 0;
+        }
+        return progress;
+    }
+
+    private @Nullable OperationResult evaluateAbsent(Item item) {
+        long mailboxId = item.request.mailboxId();
+        if (item.operation instanceof Operation.Delete delete && state.deletions.containsKey(mailboxId)) {
+            if (delete.force()) {
+                cleanup.onForcedDelete(mailboxId);
+            }
+            return delete.awaitResult() ? null : OperationResult.COMPLETED;
+        }
+        if (item.operation instanceof Operation.ReleaseRoute && state.deletions.containsKey(mailboxId)) {
+            // The names of two deleted mailboxes that sent to each other must not wait for each other.
+            return OperationResult.COMPLETED;
+        }
+        item.result = new OperationResult.NotHere(state.findHint(mailboxId));
+        return state.reservations.containsKey(mailboxId) ? null : item.result;
+    }
+
+    private @Nullable OperationResult evaluatePresent(Item item, Mailbox mailbox) {
+        return switch (item.operation) {
+            case Operation.Deduplicated operation -> {
+                if (mailbox.requests.find(item.request.requestId()) == null) {
+                    yield mailbox.isBlockedByDetach(operation) ? null : requestRetry(item, 0);
+                }
+                OperationResult result = mailbox.requests.findResult(item.request.requestId());
+                yield result == null && operation instanceof Operation.Delete
+                        ? DeletionRules.findObstacle(mailbox)
+                        : result;
+            }
+            case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
+            case Operation.GetChannel get -> readChannel(mailbox, get.sender());
+            case Operation.Locate _ ->
+                new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
+            case Operation.MeasureDelay query -> {
+                if (item.resumeToken == 0) {
+                    item.resumeToken = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+                }
+                yield scheduler.timers.measureDelay(mailbox, query, item.resumeToken);
+            }
+            case Operation.Describe(boolean isDetailed) ->
+                new OperationResult.Described(
+                        Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
+            case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
+            case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
+            case Operation.Poll poll -> pollMessages(mailbox, poll);
+            case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
+            case Operation.ListSuspensions list ->
+                listDeadLetters(
+                        Arrays.stream(mailbox.groups)
+                                .filter(group -> group.error != null)
+                                .map(Failures::describeFailedEvent)
+                                .toList(),
+                        list.afterId());
+            case Operation.ReadLog read -> readLog(mailbox, read.afterId());
+            // The mailbox arrived after the request, so the change has not been logged.
+            default -> requestRetry(item, 0);
+        };
+    }
+
+    /** Waits for the runs that had started at the first attempt, but not for the backlog. */
+    private @Nullable OperationResult readBriefcase(Item item, Mailbox mailbox, String groupName) {
+        Group group = mailbox.findGroup(groupName);
+        if (group == null) {
+            return Failures.describeMissingGroup(mailbox, groupName);
+        }
+        long targetOffset = fixTargetOffset(item, mailbox, group.getStartedOffset());
+        if (!awaitCommit(group, targetOffset) && !(group.briefcase != null && isPaused(group))) {
+            return null;
+        }
+        return group.briefcase == null
+                ? Failures.describeSuspension(group)
+                : new OperationResult.BriefcaseValue(group.briefcase.read());
+    }
+
+    private boolean isPaused(Group group) {
+        return group.cursor == group.getStartedOffset() && leadership.growth.isPausedByAppliedState(group);
+    }
+
+    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {
+        long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
+        boolean isHandled = true;
+        for (Group group : mailbox.groups) {
+            if (!awaitCommit(group, targetOffset)) {
+                isHandled = false;
+                if (mailbox.getOutboxBytes() == 0 && isPaused(group)) {
+                    return Failures.describeDeadLetters(mailbox, "that pause group '" + group.getName() + "'");
+                }
+            }
+        }
+
+        if (!isHandled || (mailbox.outbox != null && mailbox.outbox.hasEffectCausedBefore(targetOffset))) {
+            return null;
+        }
+        return new OperationResult.Handled(
+                targetOffset,
+                Arrays.stream(mailbox.groups)
+                        .filter(group -> group.error != null)
+                        .map(group -> Descriptions.describeGroup(
+                                group, leadership.context.loop().getWallClockMs()))
+                        .toList(),
+                mailbox.getRoutes().stream().map(route -> route.destination).toList(),
+                Descriptions.summarizeDeadLetters(
+                        mailbox, leadership.context.loop().getWallClockMs()),
+                mailbox.outbox == null ? 0 : mailbox.outbox.getCompletedCount(),
+                mailbox.hasHandler(Handler.DETACH));
+    }
+
+    /** The resume token keeps the target fixed across attempts, so that continuous traffic cannot prolong the wait. */
+    private static long fixTargetOffset(Item item, Mailbox mailbox, long offset) {
+        if (item.resumeToken == 0) {
+            item.resumeToken = offset + 1;
+        }
+        return Math.clamp(item.resumeToken - 1, 0, mailbox.inbox.getNextOffset());
+    }
+
+    /** Returns true if the group is suspended or has committed up to {@code offset}, and otherwise asks it to commit. */
+    private boolean awaitCommit(Group group, long offset) {
+        if (group.error != null || group.hasCommitted(offset)) {
+            return true;
+        }
+        scheduler.requestCommit(group, offset);
+        return false;
+    }
+
+    private static OperationResult readChannel(Mailbox mailbox, SenderIdentity sender) {
+        Channel channel = mailbox.channels.findBySender(sender);
+        if (channel == null) {
+            return new OperationResult.ChannelState(0, 0, 0);
+        }
+        SenderIdentity current = channel.sender.identity();
+        OperationResult refusal = Ownership.checkInstance(current, sender);
+        return refusal != null
+                ? refusal
+                : new OperationResult.ChannelState(
+                        channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
+    }
+
+    private @Nullable OperationResult pollMessages(Mailbox mailbox, Operation.Poll poll) {
+        Subscription subscription = mailbox.findSubscription(poll.name());
+        if (subscription == null) {
+            return Failures.describeMissingSubscription(mailbox, poll.name());
+        }
+        Inbox inbox = mailbox.inbox;
+        int maxBytes = Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES);
+        ByteWriter records = new ByteWriter();
+        long offset = inbox.findMessage(
+                Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
+        for (; offset < inbox.getNextOffset() && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
+            records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
+            state.store.copyRecord(inbox.getReference(offset), records);
+        }
+        return records.getSize() == 0
+                ? null
+                : new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(offset), records.toSlice());
+    }
+
+    private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {
+        int fromIndex = 0;
+        while (fromIndex < letters.size() && letters.get(fromIndex).id() <= afterId) {
+            fromIndex++;
+        }
+        int toIndex = fromIndex;
+        for (long byteCount = 0; toIndex < letters.size() && byteCount < MAX_PAGE_BYTES; toIndex++) {
+            byteCount += Diagnostics.measureDeadLetter(letters.get(toIndex));
+        }
+        return new OperationResult.DeadLetters(List.copyOf(letters.subList(fromIndex, toIndex)));
+    }
+
+    private static OperationResult readLog(Mailbox mailbox, long afterId) {
+        List<LogLine> lines = mailbox.diagnostics == null
+                ? List.of()
+                : mailbox.diagnostics.getLogLines().stream()
+                        .filter(line -> line.id() > afterId)
+                        .toList();
+        return new OperationResult.LogLines(lines);
+    }
+}

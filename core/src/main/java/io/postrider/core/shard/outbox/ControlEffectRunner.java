@@ -1,0 +1,110 @@
+package io.postrider.core.shard.outbox;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.CancellableSlot;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a committed create, move, attach, detach or delete effect into calls that a new leader can repeat. */
+final class ControlEffectRunner {
+    /** Each control effect owns this many consecutive request ids. */
+    private static final int MAX_MOVE_ATTEMPTS = 4;
+
+    private final Leadership leadership;
+
+    ControlEffectRunner(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    /** {@code sequence} numbers the control effects of {@code source}. Reports null on success. */
+    Cancellable runEffect(Mailbox source, Effect effect, long sequence, Consumer<@Nullable Failure> callback) {
+        RequestId requestId = new RequestId(-source.id, sequence * MAX_MOVE_ATTEMPTS);
+        ClusterAccess cluster = leadership.context.cluster();
+        ClusterAccess.OperationCallback onResult =
+                (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
+        return switch (effect) {
+            case Effect.MoveMailbox move -> attemptMove(move, requestId, new CancellableSlot(), callback);
+            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
+            case Effect.AttachGroups attach ->
+                executeOnBoundTarget(
+                        source, attach.mailbox(), requestId, new Operation.AttachGroups(attach.groups()), onResult);
+            case Effect.DetachGroup detach ->
+                executeOnBoundTarget(
+                        source,
+                        detach.mailbox(),
+                        requestId,
+                        new Operation.DetachGroup(detach.group(), detach.force(), false),
+                        onResult);
+            case Effect.DeleteMailbox delete -> {
+                // A mailbox cannot await its own deletion, which waits for its outbox.
+                Operation operation =
+                        new Operation.Delete(delete.force(), !delete.mailbox().equals(source.name));
+                DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
+                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), requestId, operation, wait));
+                yield wait.call;
+            }
+            default -> throw new IllegalArgumentException("not a control effect: " + effect);
+        };
+    }
+
+    /**
+     * Chooses a destination again after an aborted move. Attempts are not replicated: a new leader starts with the first,
+     * which is answered with its recorded result, or with {@code CANCELLED} if a later attempt has superseded it.
+     */
+    private Cancellable attemptMove(
+            Effect.MoveMailbox move, RequestId requestId, CancellableSlot slot, Consumer<@Nullable Failure> callback) {
+        RequestId nextId = new RequestId(requestId.sessionId(), requestId.sequence() + 1);
+        slot.setStep(leadership.context.cluster().moveMailbox(move.mailbox(), move.target(), requestId, (_, result) -> {
+            Failure failure = result instanceof Failure refusal ? refusal : null;
+            if (failure != null
+                    && (failure.code() == ErrorCode.MOVE_ABORTED || failure.code() == ErrorCode.CANCELLED)
+                    && nextId.sequence() % MAX_MOVE_ATTEMPTS != 0) {
+                attemptMove(move, nextId, slot, callback);
+            } else {
+                callback.accept(failure);
+            }
+        }));
+        return slot;
+    }
+
+    /** Commits the target's id first, so that a retry cannot act on a later mailbox of the same name. */
+    private Cancellable executeOnBoundTarget(
+            Mailbox source,
+            String target,
+            RequestId requestId,
+            Operation operation,
+            ClusterAccess.OperationCallback onResult) {
+        ClusterAccess cluster = leadership.context.cluster();
+        Outbox outbox = source.getOrCreateOutbox();
+        long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
+        if (boundId != 0) {
+            return cluster.execute(target, boundId, requestId, operation, onResult);
+        }
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
+            if (result instanceof Failure) {
+                onResult.onResult(targetId, result);
+                return;
+            }
+            Runnable onBound = () -> slot.setStep(cluster.execute(target, targetId, requestId, operation, onResult));
+            slot.setStep(leadership.track(complete -> {
+                leadership.propose(
+                        new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),
+                        0,
+                        _ -> complete.accept(onBound));
+                return Cancellable.NONE;
+            }));
+        }));
+        return slot;
+    }
+}

@@ -1,0 +1,57 @@
+package io.postrider.core.shard.outbox;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.routing.CancellableSlot;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes a delete effect when its target's name is free. A deletion waits for the target's outbox, which may in turn
+ * wait for the source of the effect, so the wait ends with a failure if the target makes no progress.
+ */
+final class DeletionWait implements ClusterAccess.OperationCallback {
+    private static final int STALL_TIMEOUT_MS = 30_000;
+
+    /** Applies while the source is being deleted too, as when two mailboxes delete each other. */
+    private static final int MUTUAL_STALL_TIMEOUT_MS = 3000;
+
+    final CancellableSlot call = new CancellableSlot();
+    private final EventLoop loop;
+    private final Mailbox source;
+    private final Consumer<@Nullable Failure> callback;
+    private long progressNanos;
+
+    DeletionWait(EventLoop loop, Mailbox source, Consumer<@Nullable Failure> callback) {
+        this.loop = loop;
+        this.source = source;
+        this.callback = callback;
+        progressNanos = loop.getNanoTime();
+    }
+
+    @Override
+    public void onResult(long mailboxId, OperationResult result) {
+        callback.accept(
+                result instanceof Failure failure && failure.code() != ErrorCode.MAILBOX_NOT_FOUND ? failure : null);
+    }
+
+    @Override
+    public void onPending(boolean advanced) {
+        int timeoutMs = source.deleting ? MUTUAL_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
+        if (advanced) {
+            progressNanos = loop.getNanoTime();
+        } else if (loop.getNanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
+            call.cancel();
+            callback.accept(new Failure(
+                    ErrorCode.TIMEOUT,
+                    "the deletion has begun but made no progress for " + timeoutMs
+                            + " ms; later effects no longer wait for it",
+                    true));
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package io.postrider.core.shard.outbox;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers committed effects: starts a sender for each route with entries, and starts control effects one at a time. */
+public final class OutboxDriver {
+
+    private static final int MIN_PROBED_ROUTE_COUNT = 16;
+
+    /** With this many probes for each new route, most routes lead to mailboxes that exist. */
+    private static final int PROBES_PER_NEW_ROUTE = 2;
+
+    private final Leadership leadership;
+    private final ControlEffectRunner controlEffects;
+    private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<ChannelOpening> earlyOpenings = new Long2ObjectOpenHashMap<>();
+    private final List<RouteSender> unconfirmedSenders = new ArrayList<>();
+    private final DeferredTask confirmation;
+
+    /** The running control effect of a mailbox, and the senders that wait behind control effects. */
+    private static final class ControlProgress {
+        final PriorityQueue<BlockedSender> blockedSenders = new PriorityQueue<>(
+                Comparator.comparingLong(blocked -> blocked.entry().sendIndex()));
+        Cancellable call = Cancellable.NONE;
+        long startedSequence;
+    }
+
+    private record BlockedSender(OutboxEntry entry, RouteSender sender) {}
+
+    public OutboxDriver(Leadership leadership) {
+        this.leadership = leadership;
+        controlEffects = new ControlEffectRunner(leadership);
+        confirmation = new DeferredTask(leadership, 0, this::proposeConfirmations);
+    }
+
+    public void onMailboxAdded(Mailbox mailbox) {
+        for (Route route : mailbox.getRoutes()) {
+            startSender(mailbox, route, true);
+        }
+    }
+
+    public void onMailboxRemoved(Mailbox mailbox) {
+        mailbox.getRoutes().forEach(OutboxDriver::stopSender);
+        ChannelOpening opening = earlyOpenings.remove(mailbox.id);
+        if (opening != null) {
+            opening.cancel();
+        }
+        ControlProgress progress = controlProgress.remove(mailbox.id);
+        if (progress != null) {
+            progress.call.cancel();
+        }
+    }
+
+    /** Opens the channel of a mailbox's first send while the commit is replicated, which saves a log entry in series. */
+    public void onCommitProposed(Mailbox mailbox, Effect firstEffect) {
+        if (mailbox.outbox == null
+                && firstEffect instanceof Effect.Send send
+                && !earlyOpenings.containsKey(mailbox.id)) {
+            earlyOpenings.put(
+                    mailbox.id, new ChannelOpening(leadership, mailbox, send.mailbox(), Outbox.FIRST_ROUTE_ID));
+        }
+    }
+
+    /** Returns whether some of {@code effects} are sends within the shard, and admission would refuse or hold none of those. */
+    public boolean mayDeliverLocally(Mailbox mailbox, List<Effect> effects) {
+        boolean hasLocalSend = false;
+        for (int index = 0; index < effects.size(); index++) {
+            Mailbox destination = leadership.state.findDestination(mailbox, effects.get(index));
+            if (destination != null) {
+                if (!destination.moves.isEmpty()
+                        || destination.inbox.getEventCount() > leadership.growth.budget.getMaxBacklogCount(true)) {
+                    return false;
+                }
+                hasLocalSend = true;
+            }
+        }
+        return hasLocalSend && !leadership.log.isDiskFull();
+    }
+
+    public void onSendQueued(Mailbox mailbox, Route route) {
+        if (route.sender instanceof RouteSender sender) {
+            sender.addEntry(route.entries.getLast());
+        } else {
+            startSender(mailbox, route, false);
+            probeRoutes(mailbox);
+        }
+    }
+
+    public void onRouteReset(Mailbox mailbox, Route route) {
+        stopSender(route);
+        startSender(mailbox, route, false);
+    }
+
+    public void onMailboxChanged(Mailbox mailbox) {
+        Outbox outbox = mailbox.outbox;
+        if (outbox == null || (!outbox.hasControls() && !controlProgress.containsKey(mailbox.id))) {
+            return;
+        }
+        ControlProgress progress = getProgress(mailbox);
+        while (!progress.blockedSenders.isEmpty()
+                && outbox.isReleased(progress.blockedSenders.element().entry())) {
+            progress.blockedSenders.remove().sender().unblock();
+        }
+        OutboxEntry control = outbox.findReleasedControl();
+        long sequence = outbox.getControlSequence();
+        if (control != null && progress.startedSequence != sequence) {
+            progress.startedSequence = sequence;
+            probeRoutes(mailbox);
+            progress.call = leadership.track(complete -> controlEffects.runEffect(
+                    mailbox,
+                    control.effect(),
+                    sequence,
+                    failure -> complete.accept(() -> leadership.propose(
+                            new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure, true)))));
+        } else if (!outbox.hasControls()) {
+            controlProgress.remove(mailbox.id);
+        }
+    }
+
+    /** Unblocks {@code sender} once the control effects before {@code entry} are complete. */
+    void awaitRelease(Mailbox mailbox, OutboxEntry entry, RouteSender sender) {
+        getProgress(mailbox).blockedSenders.add(new BlockedSender(entry, sender));
+    }
+
+    /** Confirmations only free memory, so they wait for the next entry. */
+    void requestConfirmation(RouteSender sender) {
+        unconfirmedSenders.add(sender);
+        confirmation.request();
+    }
+
+    private void probeRoutes(Mailbox mailbox) {
+        for (int count = 0;
+                count < PROBES_PER_NEW_ROUTE && mailbox.getRoutes().size() >= MIN_PROBED_ROUTE_COUNT;
+                count++) {
+            probeRoute(mailbox, mailbox.getOrCreateOutbox().selectRouteToProbe());
+        }
+    }
+
+    /** Bypasses an idle route whose destination was deleted, instead of keeping it for {@code idleChannelMinutes}. */
+    private void probeRoute(Mailbox mailbox, Route route) {
+        if (!route.entries.isEmpty() || route.destination.contains("*")) {
+            return;
+        }
+        long routeId = route.id;
+        long destinationId = route.destinationId;
+        long epoch = mailbox.epoch;
+        Consumer<Response> onTombstones = response -> {
+            if (response instanceof DirectoryResponse.Tombstones page) {
+                List<String> successors = new ArrayList<>(page.evictedDestinations());
+                page.tombstones().forEach(tombstone -> successors.addAll(tombstone.destinations()));
+                leadership.proposeLazily(new Command.BypassRoute(
+                        mailbox.id, epoch, route.destination, routeId, destinationId, successors));
+            }
+        };
+        leadership.callMailbox(
+                route.destination, destinationId, RequestId.NONE, new Operation.Locate(), (_, result) -> {
+                    if (result instanceof Failure failure
+                            && failure.code() == ErrorCode.MAILBOX_NOT_FOUND
+                            && route.entries.isEmpty()) {
+                        leadership.callShard(
+                                ShardIds.getDirectoryShard(route.destination),
+                                new DirectoryRequest.ListTombstones(List.of(route.destination)),
+                                onTombstones);
+                    }
+                });
+    }
+
+    public void proposeConfirmations() {
+        unconfirmedSenders.forEach(RouteSender::proposeConfirmation);
+        unconfirmedSenders.clear();
+    }
+
+    private ControlProgress getProgress(Mailbox mailbox) {
+        return controlProgress.computeIfAbsent(mailbox.id, _ -> new ControlProgress());
+    }
+
+    private void startSender(Mailbox mailbox, Route route, boolean inherited) {
+        if (!route.entries.isEmpty()) {
+            route.sender =
+                    new RouteSender(leadership, this, mailbox, route, inherited, takeEarlyOpening(mailbox, route));
+        }
+    }
+
+    /** Returns null if a control effect precedes the send, because it can change which mailbox has the name. */
+    private @Nullable ChannelOpening takeEarlyOpening(Mailbox mailbox, Route route) {
+        ChannelOpening opening = earlyOpenings.remove(mailbox.id);
+        if (opening == null
+                || (opening.isFor(route) && mailbox.getOrCreateOutbox().isReleased(route.entries.getFirst()))) {
+            return opening;
+        }
+        opening.cancel();
+        return null;
+    }
+
+    private static void stopSender(Route route) {
+        if (route.sender != null) {
+            route.sender.cancel();
+        }
+        route.sender = null;
+    }
+}

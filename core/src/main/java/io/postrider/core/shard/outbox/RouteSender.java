@@ -1,0 +1,233 @@
+package io.postrider.core.shard.outbox;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the channel of a route, or sends its entries on the committed channel. Any change of channel replaces it. */
+public final class RouteSender implements ClusterAccess.ChannelListener, Cancellable {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Longer than a destination needs to commit its runs, which frees its backlog. */
+    private static final long MIN_REPORTED_REFUSAL_MS = 4000;
+
+    private final Leadership leadership;
+    private final OutboxDriver driver;
+    private final Mailbox mailbox;
+    private final Route route;
+    private final ArrayDeque<OutboxEntry> unsent;
+    /** An earlier leader or shard may have delivered the messages up to this sequence number. */
+    private final long inheritedSequence;
+
+    private ClusterAccess.@Nullable OutboundChannel channel;
+    private @Nullable Cancellable opening;
+    private long sentSequence;
+    private long acknowledgedSequence;
+
+    // One unacknowledged entry is timed. The entries before it were queued at or after earlierQueuedMs.
+    private long sampledSequence;
+    private long sampledQueuedMs;
+    private long earlierQueuedMs;
+
+    private boolean confirmationRequested;
+    private boolean blocked;
+    private long firstRefusalMs = NEVER;
+    private int openRetryCount;
+    private boolean stopped;
+
+    RouteSender(
+            Leadership leadership,
+            OutboxDriver driver,
+            Mailbox mailbox,
+            Route route,
+            boolean inherited,
+            @Nullable ChannelOpening earlyOpening) {
+        this.leadership = leadership;
+        this.driver = driver;
+        this.mailbox = mailbox;
+        this.route = route;
+        unsent = new ArrayDeque<>(route.entries);
+        sentSequence = route.deliveredSequence;
+        acknowledgedSequence = sentSequence;
+        sampledSequence = sentSequence + 1;
+        sampledQueuedMs = leadership.state.clockMs;
+        if (earlyOpening != null) {
+            // A failure from before the commit is no reason for a dead letter.
+            awaitChannel(earlyOpening, _ -> openChannel());
+        }
+        sendReleasedEntries();
+        inheritedSequence = inherited ? sentSequence : 0;
+    }
+
+    /** Returns an upper bound for the age of the oldest unacknowledged entry. */
+    public long measureDelayMs() {
+        return acknowledgedSequence >= route.deliveredSequence + route.entries.size()
+                ? 0
+                : leadership.clock.getNowMs()
+                        - (acknowledgedSequence + 1 >= sampledSequence ? sampledQueuedMs : earlierQueuedMs);
+    }
+
+    void addEntry(OutboxEntry entry) {
+        if (acknowledgedSequence >= sampledSequence) {
+            sampledSequence = route.deliveredSequence + route.entries.size();
+            earlierQueuedMs = sampledQueuedMs;
+            sampledQueuedMs = leadership.state.clockMs;
+        }
+        if (channel != null
+                && !stopped
+                && opening == null
+                && unsent.isEmpty()
+                && mailbox.getOrCreateOutbox().isReleased(entry)) {
+            // Passing through the queue would cost a cache miss and a write barrier.
+            sendEntry(channel, entry);
+        } else {
+            unsent.add(entry);
+            sendReleasedEntries();
+        }
+    }
+
+    /** Returns whether the destination's backlog is full, and has accepted nothing for several seconds. */
+    public boolean isRefused() {
+        return !route.entries.isEmpty() && firstRefusalMs < leadership.getMonotonicMs() - MIN_REPORTED_REFUSAL_MS;
+    }
+
+    @Override
+    public void onStalled(Failure reason) {
+        firstRefusalMs =
+                reason.code() == ErrorCode.BACKLOG_FULL ? Math.min(firstRefusalMs, leadership.getMonotonicMs()) : NEVER;
+    }
+
+    void unblock() {
+        blocked = false;
+        sendReleasedEntries();
+    }
+
+    void proposeConfirmation() {
+        confirmationRequested = false;
+        if (!stopped) {
+            leadership.proposeLazily(new Command.ConfirmSends(
+                    mailbox.id, mailbox.epoch, route.destination, route.id, acknowledgedSequence));
+        }
+    }
+
+    @Override
+    public long prefetchState(int depth) {
+        return sentSequence;
+    }
+
+    @Override
+    public void onAcknowledged(long sequence) {
+        // After a failover, the destination can be ahead of what this sender has sent.
+        acknowledgedSequence = Math.min(sequence, sentSequence);
+        firstRefusalMs = NEVER;
+        if (!confirmationRequested) {
+            confirmationRequested = true;
+            driver.requestConfirmation(this);
+        }
+    }
+
+    /**
+     * A deleted mailbox releases the route before its name is free, so a send stays in doubt only if a forced delete could
+     * not reach this mailbox, or after a loss of data. Such a send must not also reach a new mailbox of the same name.
+     */
+    @Override
+    public void onFailed(Failure failure, boolean inDoubt) {
+        proposeConfirmation();
+        long inDoubtSequence = inDoubt ? sentSequence : inheritedSequence;
+        Failure doubt = new Failure(failure.code(), failure.message() + "; it may have accepted this message", true);
+        if (inDoubtSequence <= acknowledgedSequence
+                || (failure.code() == ErrorCode.SENDER_EXPIRED && acknowledgedSequence > 0)) {
+            proposeFailure(inDoubtSequence, doubt);
+            return;
+        }
+        // A destination that still exists has reported its last sequence, or expired a channel that had no message.
+
+        opening = leadership.callMailbox(
+                route.destination,
+                route.destinationId,
+                RequestId.NONE,
+                new Operation.Locate(),
+                (_, result) -> proposeFailure(result instanceof OperationResult.Located ? 0 : inDoubtSequence, doubt));
+    }
+
+    @Override
+    public void cancel() {
+        stopped = true;
+        if (channel != null) {
+            channel.cancel();
+        }
+        if (opening != null) {
+            opening.cancel();
+        }
+    }
+
+    private void sendReleasedEntries() {
+        while (!stopped && !blocked && opening == null && !unsent.isEmpty()) {
+            if (!mailbox.getOrCreateOutbox().isReleased(unsent.getFirst())) {
+                blocked = true;
+                driver.awaitRelease(mailbox, unsent.getFirst(), this);
+            } else if (route.destinationId == 0) {
+                openChannel();
+            } else {
+                if (channel == null) {
+                    channel = leadership
+                            .context
+                            .cluster()
+                            .resumeChannel(
+                                    route.destination, route.destinationId, route.channelId, sentSequence + 1, this);
+                }
+                sendEntry(channel, unsent.removeFirst());
+            }
+        }
+    }
+
+    private void sendEntry(ClusterAccess.OutboundChannel destination, OutboxEntry entry) {
+        sentSequence++;
+        destination.send(((Effect.Send) entry.effect()).body());
+    }
+
+    private void openChannel() {
+        long releasedCount =
+                unsent.stream().filter(mailbox.getOrCreateOutbox()::isReleased).count();
+        awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
+            if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL) {
+                opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
+                        leadership.context.loop(), openRetryCount++, () -> complete.accept(this::openChannel)));
+            } else {
+                proposeFailure(releasedCount, failure);
+            }
+        });
+    }
+
+    private void awaitChannel(ChannelOpening call, Consumer<Failure> onFailure) {
+        opening = call;
+        call.awaitResult((destinationId, result) -> {
+            if (result instanceof OperationResult.ChannelState opened) {
+                leadership.propose(new Command.BindRoute(
+                        mailbox.id, mailbox.epoch, route.destination, route.id, destinationId, opened.channelId()));
+            } else {
+                onFailure.accept((Failure) result);
+            }
+        });
+    }
+
+    private void proposeFailure(long sequence, Failure failure) {
+        leadership.propose(
+                new Command.FailSends(mailbox.id, mailbox.epoch, route.destination, route.id, sequence, failure, true));
+        stopped = true;
+    }
+}

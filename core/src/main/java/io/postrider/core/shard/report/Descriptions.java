@@ -1,0 +1,180 @@
+package io.postrider.core.shard.report;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.move.OutgoingMove;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.SiteTraffic;
+import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Converts mailboxes and groups to what clients see of them. */
+public final class Descriptions {
+    private static final int MAX_LISTED = 100;
+
+    private Descriptions() {}
+
+    public static MailboxDescription describeMailbox(
+            Leadership leadership, Mailbox mailbox, @Nullable OutgoingMove move, boolean isDetailed) {
+        long nowMs = leadership.context.loop().getWallClockMs();
+        long nextOffset = mailbox.inbox.getNextOffset();
+        List<MailboxDescription.Group> groups = Arrays.stream(mailbox.groups)
+                .map(group -> describeGroup(group, nowMs))
+                .toList();
+        List<MailboxDescription.Subscription> subscriptions = mailbox.subscriptions.stream()
+                .filter(subscription -> !subscription.temporary())
+                .map(subscription -> new MailboxDescription.Subscription(
+                        subscription.name(),
+                        mailbox.readerOffsets.toReaderOffset(subscription.cursor()),
+                        nextOffset - subscription.cursor()))
+                .toList();
+        long backlog = nextOffset - mailbox.getStartOffset();
+        for (MailboxDescription.Group group : groups) {
+            backlog = Math.max(backlog, group.backlog());
+        }
+        for (MailboxDescription.Subscription subscription : subscriptions) {
+            backlog = Math.max(backlog, subscription.backlog());
+        }
+        return new MailboxDescription(
+                mailbox.name,
+                leadership.state.getLocation(mailbox),
+                leadership.context.node(),
+                backlog,
+                mailbox.inbox.getByteCount() - mailbox.released.keptByteCount(),
+                groups,
+                subscriptions,
+                mailbox.outbox == null ? 0 : mailbox.outbox.getEntryCount(),
+                mailbox.getDeadLetters().size(),
+                (int) mailbox.channels.asList().stream()
+                        .filter(channel -> !channel.closed)
+                        .count(),
+                move == null ? null : move.getPhaseName(),
+                mailbox.deleting,
+                sumTraffic(mailbox, true),
+                measureAgeMs(mailbox, findOldestOffset(mailbox), nowMs),
+                mailbox.lastMessageAtMs,
+                mailbox.missedMessageCount,
+                isDetailed ? describeDetails(mailbox, leadership.clock.getNowMs() + mailbox.clockOffsetMs) : null);
+    }
+
+    /** Returns the age of the oldest event that {@code group} has yet to run, or 0. */
+    static long measureLagMs(Group group, long nowMs) {
+        return countBacklog(group) == 0 ? 0 : measureAgeMs(group.mailbox, group.executedOffset, nowMs);
+    }
+
+    /** Excludes events that have run and only await their deferred commit. */
+    static long countBacklog(Group group) {
+        long endOffset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
+        return Math.max(0, endOffset - group.executedOffset);
+    }
+
+    private static long findOldestOffset(Mailbox mailbox) {
+        long offset = mailbox.getStartOffset();
+        for (Group group : mailbox.groups) {
+            offset = countBacklog(group) == 0 ? offset : Math.min(offset, group.executedOffset);
+        }
+        return mailbox.subscriptions.stream()
+                .filter(subscription -> !subscription.temporary())
+                .mapToLong(subscription -> mailbox.inbox.findMessage(subscription.cursor()))
+                .reduce(offset, Math::min);
+    }
+
+    private static long measureAgeMs(Mailbox mailbox, long offset, long nowMs) {
+        return offset < mailbox.inbox.getFirstOffset() || offset >= mailbox.inbox.getNextOffset()
+                ? 0
+                : Math.max(0, nowMs - mailbox.inbox.readEvent(offset).acceptedAtMs());
+    }
+
+    private static MailboxDescription.Details describeDetails(Mailbox mailbox, long clockMs) {
+        TopList<Channel> channels = new TopList<>(
+                MAX_LISTED,
+                Comparator.comparingLong(Channel::getRecentMessageCount)
+                        .thenComparingInt(channel -> -channel.getIdleMinutes()));
+        mailbox.channels.asList().forEach(channels::addItem);
+        return new MailboxDescription.Details(
+                channels.listItems().stream()
+                        .map(channel -> new MailboxDescription.Sender(
+                                channel.sender.identity().name(),
+                                channel.sender.identity().site(),
+                                channel.getLastSequence(),
+                                channel.getRecentMessageCount(),
+                                channel.getIdleMinutes()))
+                        .toList(),
+                Arrays.stream(mailbox.groups)
+                        .map(group -> new MailboxDescription.GroupDetails(
+                                group.definition.params(), group.getLiveTimerCount(), listTimers(group, clockMs)))
+                        .toList());
+    }
+
+    private static List<MailboxDescription.PendingTimer> listTimers(Group group, long clockMs) {
+        return !group.hasLiveTimers()
+                ? List.of()
+                : group.getLiveTimers().listNextTimers(MAX_LISTED).stream()
+                        .map(timer -> new MailboxDescription.PendingTimer(
+                                timer.name(), timer.dueMs() - clockMs, timer.repeatMs()))
+                        .toList();
+    }
+
+    public static MailboxDescription.Group describeGroup(Group group, long nowMs) {
+        String state = group.error != null ? "suspended" : group.isDetaching() ? "detaching" : "active";
+        return new MailboxDescription.Group(
+                group.getName(),
+                state,
+                countBacklog(group),
+                group.definition.codeHash(),
+                group.briefcase == null ? 0 : group.briefcase.getByteCount(),
+                group.error,
+                group.getReplacements().isEmpty()
+                        ? null
+                        : group.getLatestDefinition().codeHash(),
+                measureLagMs(group, nowMs),
+                group.completedRunCount,
+                group.handlerTimeMs);
+    }
+
+    public static List<OperationResult.DeadLetterSummary> summarizeDeadLetters(Mailbox mailbox, long nowMs) {
+        List<OperationResult.DeadLetterSummary> summaries = new ArrayList<>();
+        mailbox.getDeadLetters().stream()
+                .collect(Collectors.groupingBy(DeadLetter::group, TreeMap::new, Collectors.toList()))
+                .forEach((name, letters) -> {
+                    Group group = mailbox.findGroup(name);
+                    DeadLetter example = letters.stream()
+                            .filter(DeadLetter::isEffect)
+                            .findFirst()
+                            .orElse(letters.getFirst());
+                    summaries.add(new OperationResult.DeadLetterSummary(
+                            group == null
+                                    ? new MailboxDescription.Group(name, "detached", 0, "", 0, null, null, 0, 0, 0)
+                                    : describeGroup(group, nowMs),
+                            letters.size(),
+                            example.isEffect(),
+                            example.subject(),
+                            example.error()));
+                });
+        return summaries;
+    }
+
+    static List<SiteTraffic> sumTraffic(Mailbox mailbox, boolean includesHandlers) {
+        Map<String, Long> countsBySite = new TreeMap<>();
+        for (Channel channel : mailbox.channels.asList()) {
+            if (channel.getRecentMessageCount() > 0
+                    && (includesHandlers || channel.sender.identity().kind() != SenderIdentity.Kind.OUTBOX)) {
+                countsBySite.merge(channel.sender.identity().site(), channel.getRecentMessageCount(), Long::sum);
+            }
+        }
+        return countsBySite.entrySet().stream()
+                .map(entry -> new SiteTraffic(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}

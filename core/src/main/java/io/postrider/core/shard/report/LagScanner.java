@@ -1,0 +1,102 @@
+package io.postrider.core.shard.report;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.ShardReport.LaggingMailbox;
+import io.postrider.protocol.model.ShardReport.Problem;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the groups whose handlers are stuck or behind. It scans for a report, so messages pay nothing for it. */
+final class LagScanner {
+    private static final long MAX_LAG_MS = 10_000;
+    private static final long MIN_LISTED_LAG_MS = 1000;
+    private static final int LAGGING_COUNT = 10;
+
+    /** Limits the scans of a large shard to about a thousandth of its loop's time. */
+    private static final int MAILBOXES_PER_INTERVAL_MS = 10;
+
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+    private @Nullable Scan lastScan;
+
+    private record Lag(Group group, long durationMs, long backlog) {}
+
+    LagScanner(Leadership leadership, HandlerScheduler scheduler) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+    }
+
+    /** Adds the stuck and lagging groups to {@code problems}, and returns the mailboxes that lag most. */
+    List<LaggingMailbox> reportLags(ProblemList problems) {
+        if (lastScan == null
+                || leadership.getMonotonicMs() - lastScan.startMs
+                        >= leadership.state.getMailboxes().size() / MAILBOXES_PER_INTERVAL_MS) {
+            lastScan = new Scan();
+            leadership.state.getMailboxes().forEach(lastScan::addMailbox);
+        }
+        for (Lag lag : lastScan.stuckGroups.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.STUCK_HANDLER,
+                    lag.group.mailbox.name,
+                    lag.group.getName(),
+                    () -> "its handler, or another on the same worker, has not returned for " + lag.durationMs + " ms");
+        }
+        for (Lag lag : lastScan.lateGroups.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.LAGGING_GROUP,
+                    lag.group.mailbox.name,
+                    lag.group.getName(),
+                    () -> lag.backlog + " events are unhandled; the oldest was accepted " + lag.durationMs + " ms ago");
+        }
+        problems.setCount(Problem.Kind.STUCK_HANDLER, lastScan.stuckCount);
+        problems.setCount(Problem.Kind.LAGGING_GROUP, lastScan.lateCount);
+        return lastScan.mailboxes.listItems();
+    }
+
+    private final class Scan {
+        final long startMs = leadership.getMonotonicMs();
+        final long wallClockMs = leadership.context.loop().getWallClockMs();
+        final TopList<Lag> stuckGroups =
+                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
+        final TopList<Lag> lateGroups =
+                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
+        final TopList<LaggingMailbox> mailboxes =
+                new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
+        int stuckCount;
+        int lateCount;
+
+        void addMailbox(Mailbox mailbox) {
+            if (mailbox.inbox.getEventCount() == 0 && !mailbox.hasPendingStop()) {
+                return;
+            }
+            Lag worst = null;
+            for (Group group : mailbox.groups) {
+                long runningMs = scheduler.getRunningMs(group);
+                Lag lag =
+                        new Lag(group, Descriptions.measureLagMs(group, wallClockMs), Descriptions.countBacklog(group));
+                if (runningMs > MAX_LAG_MS) {
+                    stuckCount++;
+                    stuckGroups.addItem(new Lag(group, runningMs, lag.backlog));
+                } else if (group.error == null && lag.durationMs > MAX_LAG_MS) {
+                    lateCount++;
+                    lateGroups.addItem(lag);
+                }
+                if (lag.durationMs >= MIN_LISTED_LAG_MS && (worst == null || lag.durationMs > worst.durationMs)) {
+                    worst = lag;
+                }
+            }
+            if (worst != null) {
+                mailboxes.addItem(new LaggingMailbox(
+                        mailbox.name,
+                        worst.group.getName(),
+                        worst.durationMs,
+                        worst.backlog,
+                        worst.group.error != null));
+            }
+        }
+    }
+}

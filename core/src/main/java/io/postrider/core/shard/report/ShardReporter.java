@@ -1,0 +1,191 @@
+package io.postrider.core.shard.report;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.move.MoveDriver;
+import io.postrider.core.shard.move.OutgoingMove;
+import io.postrider.core.shard.outbox.RouteSender;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.GrowthControl;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.model.ShardReport.Problem;
+import io.postrider.protocol.rpc.Failure;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Tracks the hottest and the unhealthy mailboxes, so that a report does not visit every mailbox. */
+public final class ShardReporter {
+    private static final int MAX_LISTED = 100;
+
+    private static final long STALLED_MOVE_MS = 10_000;
+
+    private final Leadership leadership;
+    private final MoveDriver moves;
+    private final LagScanner lags;
+    private final long backlogWarningBytes;
+    private final GrowthControl growth;
+    private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
+    private final RateTracker rates;
+
+    /** The node's limit at the last report. */
+    private long maxBacklogCount = Long.MAX_VALUE;
+
+    public ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler) {
+        this.leadership = leadership;
+        this.moves = moves;
+        lags = new LagScanner(leadership, scheduler);
+        backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
+        growth = leadership.growth;
+        rates = new RateTracker(leadership);
+    }
+
+    public void countMessages(Mailbox mailbox, int messageCount) {
+        leadership.counters.acceptedMessages += messageCount;
+        if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
+            suspects.put(mailbox.id, mailbox);
+        }
+        rates.countMessages(mailbox, messageCount);
+    }
+
+    public void onMailboxAdded(Mailbox mailbox) {
+        rates.onMailboxAdded(mailbox);
+    }
+
+    public void onMailboxChanged(Mailbox mailbox) {
+        if (isUnhealthy(mailbox)) {
+            suspects.put(mailbox.id, mailbox);
+        }
+    }
+
+    public void onBacklogRefusal(Mailbox mailbox) {
+        suspects.put(mailbox.id, mailbox);
+    }
+
+    public void onMailboxRemoved(Mailbox mailbox) {
+        suspects.remove(mailbox.id);
+    }
+
+    public ShardReport createReport() {
+        maxBacklogCount = growth.budget.getMaxBacklogCount(false);
+        suspects.values().removeIf(mailbox -> !isUnhealthy(mailbox));
+        ProblemList problems = new ProblemList();
+        Failure shortage = growth.budget.checkSpace();
+        if (shortage != null) {
+            problems.addProblem(new Problem(
+                    Problem.Kind.HEAP_SHORTAGE,
+                    "",
+                    "",
+                    leadership.context.node().getName() + " on "
+                            + leadership.context.node().machine() + " refuses new state: " + shortage.message()));
+        }
+        int suspendedCount = 0;
+        long deadLetterCount = 0;
+        for (Mailbox mailbox : suspects.values()) {
+            for (Group group : mailbox.groups) {
+                suspendedCount += group.error == null ? 0 : 1;
+            }
+            deadLetterCount += mailbox.getDeadLetters().size();
+            addProblems(mailbox, problems);
+        }
+        List<ShardReport.LaggingMailbox> lagging = lags.reportLags(problems);
+        List<OutgoingMove> outgoing = moves.listMoves();
+        List<ShardReport.Move> listedMoves = new ArrayList<>();
+        for (OutgoingMove move : outgoing.subList(0, Math.min(MAX_LISTED, outgoing.size()))) {
+            listedMoves.add(new ShardReport.Move(
+                    move.mailbox.name,
+                    move.destinationShardId,
+                    move.getPhaseName(),
+                    leadership.getMonotonicMs() - move.startMs));
+            if (move.getIdleMs() > STALLED_MOVE_MS) {
+                problems.addProblem(new Problem(
+                        Problem.Kind.STALLED_MOVE,
+                        move.mailbox.name,
+                        "",
+                        "shard " + move.destinationShardId + " has not answered for " + move.getIdleMs() + " ms"));
+            }
+        }
+        return new ShardReport(
+                leadership.context.shardId(),
+                leadership.context.node().id(),
+                leadership.state.getMailboxes().size(),
+                leadership.state.store.getLiveBytes(),
+                suspendedCount,
+                deadLetterCount,
+                outgoing.size(),
+                leadership.log.isDiskFull(),
+                leadership.counters.toTotals(),
+                problems.listed,
+                listedMoves,
+                rates.getHottest(),
+                problems.listCounts(),
+                lagging);
+    }
+
+    private boolean isUnhealthy(Mailbox mailbox) {
+        return mailbox.findSuspendedGroup() != null
+                || !mailbox.getDeadLetters().isEmpty()
+                || mailbox.inbox.getByteCount() >= backlogWarningBytes
+                || isBacklogAboveShare(mailbox)
+                || growth.hasPausedGroup(mailbox);
+    }
+
+    private boolean isBacklogAboveShare(Mailbox mailbox) {
+        return mailbox.inbox.getEventCount() > maxBacklogCount;
+    }
+
+    private void addProblems(Mailbox mailbox, ProblemList problems) {
+        for (Group group : mailbox.groups) {
+            if (group.error != null) {
+                problems.addProblem(Problem.Kind.SUSPENDED_GROUP, mailbox.name, group.getName(), group.error::message);
+            }
+        }
+        List<DeadLetter> letters = mailbox.getDeadLetters();
+        if (!letters.isEmpty()) {
+            problems.addProblem(
+                    Problem.Kind.DEAD_LETTERS,
+                    mailbox.name,
+                    letters.getLast().group(),
+                    () -> letters.size() + " dead letters; the last: "
+                            + letters.getLast().error().message());
+        }
+        if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
+            problems.addProblem(new Problem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT,
+                    mailbox.name,
+                    "",
+                    "the backlog has " + mailbox.inbox.getByteCount() + " bytes; maxBacklogBytes is "
+                            + leadership.context.getLimits().maxBacklogBytes()));
+        } else if (isBacklogAboveShare(mailbox)) {
+            problems.addProblem(new Problem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT,
+                    mailbox.name,
+                    "",
+                    "the backlog has " + mailbox.inbox.getEventCount() + " messages; the node's heap allows "
+                            + maxBacklogCount));
+        }
+        if (growth.hasPausedGroup(mailbox)) {
+            problems.addProblem(describePause(mailbox));
+        }
+    }
+
+    private Problem describePause(Mailbox mailbox) {
+        String refusingMailbox = mailbox.getRoutes().stream()
+                .filter(route -> route.sender instanceof RouteSender sender && sender.isRefused())
+                .max(Comparator.comparingInt(route -> route.entries.size()))
+                .map(route -> route.destination)
+                .orElse("");
+        String refusal = refusingMailbox.isEmpty()
+                ? ""
+                : "; its sends wait for space in the backlog of '" + refusingMailbox + "'";
+        return new Problem(
+                Problem.Kind.BACKLOG_NEAR_LIMIT,
+                mailbox.name,
+                "",
+                "handlers are paused: " + growth.describePause(mailbox) + refusal,
+                refusingMailbox);
+    }
+}

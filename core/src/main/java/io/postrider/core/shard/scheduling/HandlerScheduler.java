@@ -1,0 +1,366 @@
+package io.postrider.core.shard.scheduling;
+
+import io.postrider.core.handler.CommitSizes;
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.LiveTimers;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.mailbox.TimerChange;
+import io.postrider.core.shard.outbox.OutboxDriver;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.TimerDriver;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.StageLatency.Stage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the groups that have work, and turns the workers' results into commit records.
+ *
+ * <p>Groups share one lane until their runs prove slow. They then move to an isolated lane, where they delay only other
+ * slow groups. Rolling back a group means discarding its slot and loading its committed state again.
+ */
+public final class HandlerScheduler {
+    private static final int MAX_LAG_MESSAGES = 128 << 10;
+    private static final int SMOOTHING_COUNT = 8;
+    private static final int SATURATED_TASK_COUNT = 1024;
+
+    /** The messages after the next failing one would be copied to the worker in vain. */
+    private static final int RUN_LIMIT_AFTER_SKIP = 256;
+
+    public final TimerDriver timers;
+
+    private final Leadership leadership;
+    private final OutboxDriver outboxes;
+    private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
+    private final LanePolicy lanePolicy;
+
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final DeferredTask dispatch;
+    private final CommitTimer commitTimer;
+    private long meanSharedBatchNs;
+    private int meanSharedTaskCount;
+    /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
+    private List<Mailbox> changedMailboxes = new ArrayList<>();
+
+    public HandlerScheduler(Leadership leadership, OutboxDriver outboxes, TimerDriver timers) {
+        this.timers = timers;
+        this.outboxes = outboxes;
+        this.leadership = leadership;
+        lanePolicy = new LanePolicy(leadership);
+        Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
+        dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
+        commitTimer = new CommitTimer(leadership, group -> requestCommit(group, group.executedOffset));
+    }
+
+    public void schedule(Mailbox mailbox) {
+        if (!mailbox.scheduled) {
+            mailbox.scheduled = true;
+            changedMailboxes.add(mailbox);
+            dispatch.request();
+        }
+    }
+
+    /** Starts a batch in the shared lane if it is idle and usually needs less than {@code maxDurationNs}, and returns whether it did. */
+    boolean tryStartBatch(long maxDurationNs) {
+        WorkBatch batch = lanes[LanePolicy.SHARED_LANE].batch;
+        if (batch.getTaskCount() > 0 || meanSharedBatchNs >= maxDurationNs) {
+            return false;
+        }
+        dispatchWork();
+        return batch.getTaskCount() > 0;
+    }
+
+    /** Returns whether the recent batches of the shared lane show that this shard is saturated. */
+    boolean isSaturated() {
+        return meanSharedTaskCount > SATURATED_TASK_COUNT;
+    }
+
+    /** Makes the group commit the events below {@code offset} as soon as they have run. */
+    public void requestCommit(Group group, long offset) {
+        if (offset > group.commitTargetOffset) {
+            group.commitTargetOffset = offset;
+            schedule(group.mailbox);
+        }
+    }
+
+    public void onEntryApplied() {
+        if (leadership.pendingCommits.isFull()) {
+            dispatch.request();
+        }
+        leadership.pendingCommits.removeApplied();
+    }
+
+    public void loadCode(List<GroupDefinition> definitions, Runnable onComplete) {
+        lanes[LanePolicy.SHARED_LANE].getOrOpenWorker().loadCode(definitions, onComplete);
+    }
+
+    public void resetGroup(Group group) {
+        group.proposedOffset = group.cursor;
+        group.proposedVersion = group.version;
+        group.proposedFailureCount = group.failureCount;
+        group.discardProposedChanges();
+        rollBack(group);
+        timers.resetGroup(group);
+    }
+
+    /** Abandons a slow run, so that the group's new code does not wait for it or for those of other groups. */
+    public void returnToSharedLane(Group group) {
+        changeLane(group, LanePolicy.SHARED_LANE);
+        group.runLimit = 0;
+        group.failedOffset = Group.NONE;
+    }
+
+    public void removeGroup(Group group) {
+        rollBack(group);
+        timers.removeGroup(group);
+        group.removed = true;
+        dispatch.request();
+    }
+
+    /** Returns whether so many messages wait for a first turn that clients must be slowed. */
+    public boolean isOverloaded() {
+        return lanes[LanePolicy.SHARED_LANE].getLagMessageCount() > MAX_LAG_MESSAGES;
+    }
+
+    /** Returns the age of the batch that has a task of {@code group}, or 0. */
+    public long getRunningMs(Group group) {
+        return group.runningLaneIndex == Group.NONE
+                ? 0
+                : leadership.getMonotonicMs() - lanes[group.runningLaneIndex].batchStartMs;
+    }
+
+    public void close() {
+        for (Lane lane : lanes) {
+            lane.close();
+        }
+    }
+
+    private void dispatchWork() {
+        commitTimer.commitDueRuns();
+        Mailbox[] mailboxes = changedMailboxes.toArray(new Mailbox[0]);
+        changedMailboxes = new ArrayList<>(mailboxes.length);
+        for (int index = 0; index < mailboxes.length; index++) {
+            if (index % Prefetcher.BATCH_SIZE == 0) {
+                prefetcher.prefetchGroups(mailboxes, index, Math.min(mailboxes.length, index + Prefetcher.BATCH_SIZE));
+            }
+            Mailbox mailbox = mailboxes[index];
+            mailbox.scheduled = false;
+            for (Group group : mailbox.groups) {
+                group.releaseAppliedChanges();
+                if (group.hasWork()) {
+                    selectLane(group).enqueue(group, Lane.Priority.NORMAL);
+                }
+            }
+        }
+
+        for (Lane lane : lanes) {
+            lane.submitBatch();
+        }
+    }
+
+    private Lane selectLane(Group group) {
+        if (group.runningLaneIndex == Group.NONE) {
+            changeLane(group, lanePolicy.adjustLane(group, group.laneIndex));
+        }
+        return lanes[group.laneIndex];
+    }
+
+    private void completeBatch(Lane lane) {
+        commitTimer.startBatch();
+        if (lane.index == LanePolicy.SHARED_LANE) {
+            long elapsedNs = TimeUnit.MILLISECONDS.toNanos(leadership.getMonotonicMs() - lane.batchStartMs);
+            meanSharedBatchNs += (elapsedNs - meanSharedBatchNs) / SMOOTHING_COUNT;
+            meanSharedTaskCount += (lane.batch.getTaskCount() - meanSharedTaskCount) / SMOOTHING_COUNT;
+            leadership.entries.onHandlersCompleted();
+        }
+        WorkBatch batch = lane.batch;
+        lanePolicy.recordBatch(lane);
+        batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
+        long nowMs = leadership.clock.getNowMs();
+        int resultIndex = 0;
+        for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
+            if (taskIndex % Prefetcher.BATCH_SIZE == 0) {
+                prefetcher.prefetchGroupFields(lane.taskGroups, taskIndex);
+            }
+            boolean hasResult = resultIndex < batch.results.size()
+                    && batch.results.get(resultIndex).taskIndex() == taskIndex;
+            TaskResult result = hasResult ? batch.results.get(resultIndex++) : null;
+            Group group = lane.taskGroups.get(taskIndex);
+            if (group.runningLaneIndex == lane.index) {
+                group.runningLaneIndex = Group.NONE;
+                completeTask(lane, group, batch.getTask(taskIndex), result, nowMs);
+            }
+        }
+        dispatch.request();
+    }
+
+    private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result, long nowMs) {
+        if (task.sampledTimeMs != 0) {
+            group.handlerTimeMs += task.sampledTimeMs;
+            leadership.counters.handlerTimeMs += task.sampledTimeMs;
+        }
+        switch (result) {
+            case null -> deferCommit(lane, group, task, List.of(), nowMs);
+            case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
+            case TaskResult.Committed committed -> {
+                List<Effect> effects =
+                        completeRuns(lane, group, task, committed.completedCount(), committed.effects(), nowMs);
+                if (effects != null) {
+                    proposeCommit(
+                            group,
+                            task.handler.consumesEvent() ? Handler.MESSAGE : task.handler,
+                            committed.briefcase(),
+                            effects);
+                    changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
+                }
+            }
+            case TaskResult.Deferred _ -> {}
+            case TaskResult.Preempted _ -> {
+                LanePolicy.halveRunLimit(group, task);
+                rollBack(group);
+                group.laneIndex = lanePolicy.selectLaneAfterPreemption(group, lane);
+            }
+            case TaskResult.Evicted _ -> rollBack(group);
+            case TaskResult.Failed failed -> handleFailure(lane, group, task, failed);
+        }
+        if (group.hasObservedWork()) {
+            selectLane(group)
+                    .enqueue(
+                            group,
+                            result instanceof TaskResult.Deferred ? Lane.Priority.DEFERRED : Lane.Priority.CONTINUING);
+        }
+    }
+
+    private void deferCommit(Lane lane, Group group, WorkBatch.Task task, List<Effect> timerEffects, long nowMs) {
+        if (completeRuns(lane, group, task, task.runCount, timerEffects, nowMs) != null) {
+            commitTimer.addGroup(group);
+        }
+    }
+
+    /** Advances the group and its timers. Returns the other effects, or null if the task fails for lack of space for timers. */
+    private @Nullable List<Effect> completeRuns(
+            Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
+        LiveTimers expiring = task.handler == Handler.TIMER ? group.getLiveTimers() : null;
+        List<Effect> otherEffects = List.of();
+        String refusal = null;
+        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, nowMs))) {
+            int previousTimerCount = group.getLiveTimerCount();
+            if (expiring != null) {
+                timers.completeExpirations(group, task.timerNames.subList(0, runCount));
+            }
+            otherEffects = timers.applyEffects(group, effects, nowMs);
+            refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
+        }
+        if (refusal != null) {
+            handleFailure(lane, group, task, new TaskResult.Failed(0, task.runCount, refusal, ""));
+            return null;
+        }
+        if (expiring != null) {
+            group.executedOffset += expiring.hasExpiration() ? 0 : 1;
+        } else if (task.handler.consumesEvent()) {
+            group.executedOffset += runCount;
+        }
+        leadership.counters.handlerRuns += runCount;
+        group.completedRunCount += runCount;
+        LanePolicy.adjustRunLimit(group, task, runCount);
+        return otherEffects;
+    }
+
+    private void proposeCommit(
+            Group group, Handler handler, @Nullable BriefcaseChange briefcase, List<Effect> effects) {
+        group.proposedOffset = group.executedOffset;
+        group.proposedFailureCount = 0;
+        if (briefcase != null) {
+            group.recordProposedChange(briefcase);
+        }
+        List<TimerChange> timerChanges =
+                group.hasLiveTimers() ? group.getLiveTimers().takeChanges() : List.of();
+        long byteCount = CommitSizes.measureBriefcase(briefcase)
+                + CommitSizes.measureEffects(effects)
+                + 32L * timerChanges.size();
+        Command commit = new Command.Commit(
+                allocateRunId(group),
+                handler,
+                group.proposedOffset,
+                briefcase,
+                effects,
+                timerChanges,
+                outboxes.mayDeliverLocally(group.mailbox, effects));
+        if (effects.isEmpty() && !group.mailbox.watched) {
+            leadership.entries.proposeLazily(commit, byteCount);
+        } else {
+            leadership.propose(commit, byteCount, null);
+        }
+
+        leadership.pendingCommits.addCommit(group.mailbox, byteCount, effects);
+        leadership.counters.commits++;
+        if (!effects.isEmpty()) {
+            leadership.counters.stages.startWait(
+                    Stage.COMMIT_BATCHING, leadership.context.loop().getNanoTime());
+            outboxes.onCommitProposed(group.mailbox, effects.getFirst());
+        }
+    }
+
+    /** Counts an attempt only against a run that started from committed state. Otherwise first isolates that run. */
+    private void handleFailure(Lane lane, Group group, WorkBatch.Task task, TaskResult.Failed failed) {
+        boolean isEncodingFailure = failed.completedCount() == task.runCount;
+        int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
+        if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
+            if (!leadership.growth.postponeFailure(group, lane.batchStartRefusalCount)) {
+                proposeFailure(group, task.handler, failed);
+            }
+            leadership.counters.handlerFailures++;
+        } else {
+            // All runs of a timer task belong to one event.
+            long failedOffset = group.executedOffset + (task.handler == Handler.TIMER ? 0 : precedingRunCount);
+            group.failedOffset = isEncodingFailure ? Group.NONE : failedOffset;
+            group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
+            group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
+        }
+        lanePolicy.recordFailure(group, lane);
+        rollBack(group);
+    }
+
+    private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed) {
+        int attemptCount = ++group.proposedFailureCount + (group.failedOffset == group.executedOffset ? 1 : 0);
+        if (attemptCount >= Group.MAX_ATTEMPTS && handler == Handler.MESSAGE && group.skipsFailingEvents()) {
+            leadership.propose(new Command.SkipMessage(allocateRunId(group), failed.message(), failed.stack()));
+            group.proposedOffset++;
+            group.runLimit = Math.min(LanePolicy.getRunLimit(group), RUN_LIMIT_AFTER_SKIP);
+            group.proposedFailureCount = 0;
+        } else {
+            leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack(), handler));
+        }
+    }
+
+    private static Command.RunId allocateRunId(Group group) {
+        return new Command.RunId(group.mailbox.id, group.mailbox.epoch, group.id, group.proposedVersion++);
+    }
+
+    private void changeLane(Group group, int laneIndex) {
+        if (laneIndex != group.laneIndex) {
+            rollBack(group);
+            group.laneIndex = laneIndex;
+            dispatch.request();
+        }
+    }
+
+    private void rollBack(Group group) {
+        lanes[group.laneIndex].unload(group);
+        timers.rollBack(group);
+        group.runningLaneIndex = Group.NONE;
+        group.executedOffset = group.proposedOffset;
+    }
+}

@@ -1,0 +1,270 @@
+package io.postrider.core.shard.scheduling;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.StageLatency.Stage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One handler worker with its queues of groups. A new batch is built only when the previous one has completed, so
+ * batches are small under light load and grow, with a lower cost per message, under heavy load.
+ */
+final class Lane {
+    private static final int MAX_RUNS_PER_PRIORITY = 12 << 10;
+    private static final int MAX_BYTES_PER_PRIORITY = 2 << 20;
+    private static final int MIN_TASKS_PER_PRIORITY = 16;
+    private static final int MAX_TASKS_PER_PRIORITY = 8 << 10;
+    private static final long FAST_BATCH_MS = 10;
+    private static final int MAX_TIME_SLICE_MS = 100;
+
+    /** The order of tasks in a batch. Each priority has its own budget, so none starves another. */
+    enum Priority {
+        /** The previous batch had no time left for the group. */
+        DEFERRED,
+        NORMAL,
+        /** The group has just had a turn. */
+        CONTINUING
+    }
+
+    final int index;
+    final WorkBatch batch = new WorkBatch();
+    List<Group> taskGroups = new ArrayList<>();
+
+    long batchStartMs;
+    long batchStartRefusalCount;
+
+    private final Leadership leadership;
+    private final Function<Group, Lane> laneSelector;
+    private final Consumer<Lane> completionListener;
+    private final TaskPlanner planner;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final List<ArrayDeque<Group>> queues =
+            Arrays.asList(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final IntArrayList pendingUnloads = new IntArrayList();
+    private @Nullable HandlerWorker worker;
+    private int slotCount;
+    private long loadedBytes;
+    private int taskLimit = MAX_TASKS_PER_PRIORITY;
+    private long batchStartNs;
+    private boolean hasNewGroups;
+    private boolean running;
+    private boolean paused;
+    private boolean fastBatch;
+    // The time that the last two batches spent on their way to the worker and back.
+    private long handOffMs;
+    private long previousHandOffMs;
+    // A round ends when the groups that were queued at its start have been taken.
+    private int roundRemainingCount;
+    private long roundStartMessageCount;
+    private long servedMessageCount;
+
+    Lane(Leadership leadership, int index, Function<Group, Lane> laneSelector, Consumer<Lane> completionListener) {
+        this.leadership = leadership;
+        this.index = index;
+        this.laneSelector = laneSelector;
+        this.completionListener = completionListener;
+        planner = new TaskPlanner(leadership, this);
+        roundStartMessageCount = leadership.counters.acceptedMessages;
+        servedMessageCount = roundStartMessageCount;
+    }
+
+    void enqueue(Group group, Priority priority) {
+        if (group.queuedLaneIndex != index && group.runningLaneIndex == Group.NONE) {
+            group.queuedLaneIndex = index;
+            if (group.proposedFailureCount > 0 && !LanePolicy.isPreemptive(index)) {
+                // Behind many failing groups, none would reach its last attempt and report the fault.
+                getQueue(Priority.DEFERRED).addFirst(group);
+            } else {
+                getQueue(priority).add(group);
+            }
+            if (!hasNewGroups) {
+                hasNewGroups = true;
+                leadership.counters.stages.startWait(
+                        Stage.HANDLER_WAIT, leadership.context.loop().getNanoTime());
+            }
+        }
+    }
+
+    /** Returns the number of messages that the shard accepted after the start of the last completed round. */
+    long getLagMessageCount() {
+        return running || leadership.pendingCommits.isFull()
+                ? leadership.counters.acceptedMessages - servedMessageCount
+                : 0;
+    }
+
+    /** Returns whether the last batch's runs were short on average. */
+    boolean wasBatchFast() {
+        return fastBatch;
+    }
+
+    void load(Group group, GroupDefinition definition) {
+        unload(group);
+        loadedBytes += group.briefcase == null ? 0 : group.briefcase.getByteCount();
+        group.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
+        batch.loads.add(new WorkBatch.Load(group.slot, group.mailbox.name, definition, group.readProposedBriefcase()));
+    }
+
+    void unload(Group group) {
+        if (group.slot != Group.NONE) {
+            pendingUnloads.add(group.slot);
+            freeSlots.add(group.slot);
+            group.slot = Group.NONE;
+        }
+    }
+
+    int getQueuedCount() {
+        return queues.stream().mapToInt(ArrayDeque::size).sum();
+    }
+
+    /** Submits no batch for {@code durationMs}. */
+    void pause(long durationMs) {
+        paused = true;
+        leadership.schedule(durationMs, () -> {
+            paused = false;
+            submitBatch();
+        });
+    }
+
+    void submitBatch() {
+        if (running || paused || leadership.pendingCommits.isFull()) {
+            return;
+        }
+        batchStartNs = leadership.context.loop().getNanoTime();
+        if (hasNewGroups) {
+            hasNewGroups = false;
+            leadership.counters.stages.finishWait(Stage.HANDLER_WAIT, batchStartNs);
+        }
+        planner.startBatch();
+        takeGroups(getQueue(Priority.DEFERRED));
+        roundRemainingCount -= takeGroups(getQueue(Priority.NORMAL));
+        takeGroups(getQueue(Priority.CONTINUING));
+        if (roundRemainingCount <= 0) {
+            roundRemainingCount = getQueue(Priority.NORMAL).size();
+            servedMessageCount =
+                    roundRemainingCount == 0 ? leadership.counters.acceptedMessages : roundStartMessageCount;
+            roundStartMessageCount = leadership.counters.acceptedMessages;
+        }
+        if (batch.getTaskCount() == 0 && pendingUnloads.isEmpty()) {
+            closeIfUnused();
+            return;
+        }
+        batch.minTimeSliceMs = chooseMinTimeSliceMs();
+        batch.unloads.addAll(pendingUnloads);
+        pendingUnloads.clear();
+        running = true;
+        batchStartMs = leadership.getMonotonicMs();
+        batchStartRefusalCount = leadership.growth.budget.getRefusalCount();
+        getOrOpenWorker().submit(batch, this::completeBatch);
+    }
+
+    HandlerWorker getOrOpenWorker() {
+        if (worker == null) {
+            worker = leadership.context.engine().openWorker(LanePolicy.isPreemptive(index));
+        }
+        return worker;
+    }
+
+    void close() {
+        if (worker != null) {
+            worker.close();
+        }
+        worker = null;
+    }
+
+    /**
+     * A group gets one slice per batch. If saturated cores delay each batch for longer than its slices, the worker is mostly
+     * idle while the backlog grows. One delayed batch may be a pause of the process. See journal/handler-time-slice.md.
+     */
+    private int chooseMinTimeSliceMs() {
+        return (int) Math.min(Math.min(handOffMs, previousHandOffMs), MAX_TIME_SLICE_MS);
+    }
+
+    /** Returns the number of groups removed from {@code queue}. */
+    private int takeGroups(ArrayDeque<Group> queue) {
+        int initialSize = queue.size();
+        long maxBytes = loadedBytes + batch.records.getSize() + MAX_BYTES_PER_PRIORITY;
+        int maxTaskCount = batch.getTaskCount() + taskLimit;
+        int runCount = 0;
+        while (!queue.isEmpty()
+                && runCount < MAX_RUNS_PER_PRIORITY
+                && loadedBytes + batch.records.getSize() < maxBytes
+                && batch.getTaskCount() < maxTaskCount) {
+            if ((initialSize - queue.size()) % Prefetcher.BATCH_SIZE == 0) {
+                prefetcher.prefetchForTasks(queue);
+            }
+            Group group = queue.removeFirst();
+            if (group.queuedLaneIndex != index) {
+                continue;
+            }
+            group.queuedLaneIndex = Group.NONE;
+            Lane selected = laneSelector.apply(group);
+            if (selected != this) {
+                // The group's code was isolated while the group was queued.
+                selected.enqueue(group, Priority.NORMAL);
+                continue;
+            }
+            WorkBatch.Task task = planner.planTask(group);
+            if (task != null) {
+                group.runningLaneIndex = index;
+                taskGroups.add(group);
+                runCount += task.runCount;
+            }
+        }
+        return initialSize - queue.size();
+    }
+
+    private void completeBatch() {
+        if (leadership.hasEnded()) {
+            return;
+        }
+        leadership.counters.stages.addSample(
+                Stage.HANDLER_RUN, leadership.context.loop().getNanoTime() - batchStartNs);
+        int startedCount = batch.getTaskCount();
+        for (TaskResult result : batch.results) {
+            startedCount -= result instanceof TaskResult.Deferred ? 1 : 0;
+        }
+        long elapsedMs = leadership.getMonotonicMs() - batchStartMs;
+        fastBatch = elapsedMs < FAST_BATCH_MS + startedCount;
+        previousHandOffMs = handOffMs;
+        handOffMs = elapsedMs - batch.runTimeMs;
+        // Sizing batches to the worker's time slice keeps the deferred queue short.
+        taskLimit = Math.clamp(
+                startedCount < batch.getTaskCount() ? Math.max(startedCount / 3, taskLimit / 4) : 2L * taskLimit,
+                MIN_TASKS_PER_PRIORITY,
+                MAX_TASKS_PER_PRIORITY);
+        completionListener.accept(this);
+        running = false;
+        batch.clear();
+        // New collections are cheaper to fill; see WorkBatch.clear.
+        taskGroups = new ArrayList<>(taskGroups.size());
+        queues.replaceAll(queue -> queue.size() <= taskLimit ? new ArrayDeque<>(queue) : queue);
+        closeIfUnused();
+        submitBatch();
+    }
+
+    private void closeIfUnused() {
+        if (index != LanePolicy.SHARED_LANE
+                && freeSlots.size() == slotCount
+                && queues.stream().allMatch(ArrayDeque::isEmpty)) {
+            pendingUnloads.clear();
+            close();
+        }
+    }
+
+    private ArrayDeque<Group> getQueue(Priority priority) {
+        return queues.get(priority.ordinal());
+    }
+}

@@ -1,0 +1,136 @@
+package io.postrider.core.shard.scheduling;
+
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.shard.term.Leadership;
+
+/**
+ * Chooses the lane of a group. A group leaves the preemptive lanes only if its own run was preempted, so healthy groups do
+ * not wait for the timeouts of others with the same code. See docs/architecture.md.
+ */
+public final class LanePolicy {
+    public static final int SHARED_LANE = 0;
+    static final int LANE_COUNT = 6;
+
+    private static final int SLOW_LANE = 1;
+    private static final int SUSPECT_LANE = 2;
+    private static final int FIRST_LONG_RUN_LANE = 3;
+    private static final int FAULT_LANE = 5;
+    private static final int MIN_RUN_LIMIT = 2;
+    private static final int MAX_RUN_LIMIT = 8192;
+    private static final int MAX_UNPACED_GROUP_COUNT = 32;
+    private static final long MAX_FAULT_PAUSE_MS = 8000;
+    /** Lets the failed attempt commit, so that the same group is next. */
+    private static final long RETRY_PAUSE_MS = 50;
+
+    private final CodeIncidents slowRuns;
+    private final CodeIncidents preemptions;
+    private final CodeIncidents timeouts;
+    private final CodeIncidents lostWorkers;
+
+    LanePolicy(Leadership leadership) {
+        slowRuns = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 2000);
+        preemptions = new CodeIncidents(leadership::getMonotonicMs, 2, 250, 2000);
+        timeouts = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 60_000);
+        lostWorkers = new CodeIncidents(leadership::getMonotonicMs, 2, 5000, 10_000);
+    }
+
+    static boolean isPreemptive(int laneIndex) {
+        return laneIndex < FIRST_LONG_RUN_LANE;
+    }
+
+    static int getRunLimit(Group group) {
+        return group.runLimit == 0 ? MAX_RUN_LIMIT : group.runLimit;
+    }
+
+    /** Sizes the next task to about two time slices, so that few messages are copied to the worker in vain. */
+    static void adjustRunLimit(Group group, WorkBatch.Task task, int completedCount) {
+        if (completedCount < task.runCount) {
+            // The limit falls gradually, because one slice can also be lost to a pause of the process.
+            group.runLimit =
+                    Math.clamp(Math.max(2L * completedCount, getRunLimit(group) / 16), MIN_RUN_LIMIT, MAX_RUN_LIMIT);
+        } else if (group.runLimit != 0 && completedCount > 1) {
+            group.runLimit = Math.min(4 * group.runLimit, MAX_RUN_LIMIT);
+        }
+    }
+
+    /** A preemption discards the task's completed runs, so a long task that is preempted repeatedly must shrink. */
+    static void halveRunLimit(Group group, WorkBatch.Task task) {
+        if (task.runCount / 2 > MIN_RUN_LIMIT) {
+            group.runLimit = task.runCount / 2;
+        }
+    }
+
+    /** Records what the completed batch of {@code lane} shows about its code. */
+    void recordBatch(Lane lane) {
+        slowRuns.removeExpired();
+        preemptions.removeExpired();
+        timeouts.removeExpired();
+        lane.batch.slowCodeHashes.forEach(slowRuns::addIncident);
+        for (String codeHash : lane.batch.destructiveCodeHashes) {
+            timeouts.addIncident(codeHash);
+            if (isPreemptive(lane.index) || lostWorkers.isMarked(codeHash)) {
+                lostWorkers.addIncident(codeHash);
+            }
+        }
+    }
+
+    /** With many faulty groups, the fault lane pauses after each, because it would otherwise occupy a core for hours. */
+    void recordFailure(Group group, Lane lane) {
+        WorkBatch batch = lane.batch;
+        if (isPreemptive(lane.index)
+                || (batch.runTimeMs < group.definition.timeoutMs() && batch.destructiveCodeHashes.isEmpty())) {
+            return;
+        }
+        timeouts.addIncident(group.definition.codeHash());
+        if (lane.index == FAULT_LANE && isCrowded(lane)) {
+            lane.pause(
+                    group.proposedFailureCount % Group.MAX_ATTEMPTS == 0
+                            ? Math.min(MAX_FAULT_PAUSE_MS, 8L * group.definition.timeoutMs())
+                            : RETRY_PAUSE_MS);
+        }
+    }
+
+    private static boolean isCrowded(Lane lane) {
+        return lane.getQueuedCount() + lane.batch.getTaskCount() > MAX_UNPACED_GROUP_COUNT;
+    }
+
+    /** Returns {@code laneIndex}, unless the history of the group's code requires a more isolated lane. */
+    int adjustLane(Group group, int laneIndex) {
+        if (slowRuns.isEmpty() && preemptions.isEmpty() && timeouts.isEmpty()) {
+            return laneIndex;
+        }
+        String codeHash = group.definition.codeHash();
+        if ((timeouts.isMarked(codeHash) && !isPreemptive(laneIndex)) || lostWorkers.isMarked(codeHash)) {
+            return FAULT_LANE;
+        }
+        return Math.max(
+                laneIndex,
+                preemptions.isMarked(codeHash) ? SUSPECT_LANE : slowRuns.isMarked(codeHash) ? SLOW_LANE : SHARED_LANE);
+    }
+
+    int selectLaneAfterCommit(Group group, Lane lane) {
+        if (group.runLimit == MIN_RUN_LIMIT) {
+            return Math.max(lane.index, SLOW_LANE);
+        }
+        return lane.index == SHARED_LANE || !lane.wasBatchFast() ? lane.index : adjustLane(group, SHARED_LANE);
+    }
+
+    /** A first preemption may be an accident, and a long-run lane has to start a process, so the run gets a second try. */
+    int selectLaneAfterPreemption(Group group, Lane lane) {
+        String codeHash = group.definition.codeHash();
+        if (lane.index != SLOW_LANE || slowRuns.isMarked(codeHash)) {
+            preemptions.addIncident(codeHash);
+        }
+        if (lane.index == SUSPECT_LANE && isCrowded(lane)) {
+            lane.pause(2 * lane.batch.runTimeMs);
+        }
+        boolean getsSecondTry =
+                lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
+        return adjustLane(
+                group,
+                getsSecondTry
+                        ? SLOW_LANE
+                        : FIRST_LONG_RUN_LANE + Math.floorMod(codeHash.hashCode(), FAULT_LANE - FIRST_LONG_RUN_LANE));
+    }
+}

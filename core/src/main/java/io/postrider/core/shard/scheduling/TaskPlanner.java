@@ -1,0 +1,219 @@
+package io.postrider.core.shard.scheduling;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.shard.term.GrowthControl;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Determines the next task of a group and adds it to its lane's batch. */
+final class TaskPlanner {
+    private static final int MAX_TASK_BYTES = 1 << 20;
+    private static final long MAX_UNCOMMITTED_BYTES = 256 << 10;
+
+    private final Lane lane;
+    private final EventLoop loop;
+    private final MessageStore store;
+    private final int commitEventCount;
+    private final long commitBytes;
+    private final GrowthControl growth;
+    private final ShardClock clock;
+    // The groups of a mailbox are usually planned in succession and need the same messages.
+    private @Nullable Mailbox copiedMailbox;
+    private long copiedFirstOffset;
+    private int copiedCount;
+    private int copiedPosition;
+
+    TaskPlanner(Leadership leadership, Lane lane) {
+        this.lane = lane;
+        loop = leadership.context.loop();
+        store = leadership.state.store;
+        commitEventCount = leadership.context.settings().commitEventCount();
+        commitBytes =
+                Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
+        growth = leadership.growth;
+        clock = leadership.clock;
+    }
+
+    void startBatch() {
+        copiedMailbox = null;
+    }
+
+    /** Returns null if the group has nothing to do, or must wait for a command that will schedule it again. */
+    WorkBatch.@Nullable Task planTask(Group group) {
+        boolean settled = group.proposedVersion == group.version;
+        if (!group.hasWork()
+                || group.awaitsHeapSpace
+                || (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
+                || group.runningLaneIndex != Group.NONE
+                || (group.slot == Group.NONE && !group.isLoadable())) {
+            return null;
+        }
+        Inbox inbox = group.mailbox.inbox;
+        long endOffset = Math.min(group.getStopOffset(), inbox.getPredictedOffset());
+        boolean paused = growth.isPaused(group) && !mayBlockOutbox(group);
+        if (paused) {
+            growth.recordPause(group.mailbox);
+        }
+        for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
+            if (store.isMessage(inbox.getReference(group.executedOffset))) {
+                return addMessageTask(group, endOffset);
+            }
+            Event event = inbox.readEvent(group.executedOffset);
+            if (event.kind() == Handler.TIMER) {
+                WorkBatch.Task task = addTimerTask(group, event);
+                if (task != null) {
+                    return task;
+                }
+            } else if (event.kind() == Handler.MESSAGE) {
+                if (event.sequence() == group.id) {
+                    return addReplayTask(group);
+                }
+            } else if (group.definition.code().hasHandler(event.kind())) {
+                return addEventTask(group, event);
+            }
+        }
+        boolean atStop = group.getStopOffset() <= group.executedOffset;
+        if (group.hasUncommittedRuns()) {
+            return addTask(group, Handler.MESSAGE, 0, paused || atStop || isCommitDue(group, group.executedOffset));
+        }
+        return atStop && settled && !paused ? addLifecycleTask(group) : null;
+    }
+
+    /** An attach waits for the detach of the group with its name, so pausing that group could deadlock. */
+    private static boolean mayBlockOutbox(Group group) {
+        OutboxEntry control = group.mailbox.outbox == null ? null : group.mailbox.outbox.findReleasedControl();
+        return group.isDetaching() && control != null && control.effect() instanceof Effect.AttachGroups;
+    }
+
+    private static boolean mustCommitBeforeStep(Group group) {
+        return isStepping(group) && group.hasUncommittedRuns();
+    }
+
+    private static boolean isStepping(Group group) {
+        return group.executedOffset < group.stepEndOffset && group.executedOffset >= group.stepStartOffset;
+    }
+
+    /** Returns whether a task that runs the events below {@code endOffset} must commit even without an effect. */
+    private boolean isCommitDue(Group group, long endOffset) {
+        return group.executedOffset < group.stepEndOffset
+                || lane.index != LanePolicy.SHARED_LANE
+                || group.proposedOffset < group.commitTargetOffset
+                || endOffset - group.proposedOffset >= commitEventCount
+                || hasLargeUncommittedRange(group, endOffset);
+    }
+
+    /** Returns null if no timer of the group expires at {@code tick}. */
+    private WorkBatch.@Nullable Task addTimerTask(Group group, Event tick) {
+        if (!group.hasLiveTimers()) {
+            return null;
+        }
+        int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
+        List<String> names = group.getLiveTimers()
+                .beginExpirations(tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
+        if (names.isEmpty()) {
+            return null;
+        }
+        // Offsets track the uncommitted runs, so a task that may leave the group at the tick commits.
+        WorkBatch.Task task = addTask(
+                group,
+                Handler.TIMER,
+                names.size(),
+                names.size() == limit || isCommitDue(group, group.executedOffset + 1));
+        task.nowMs = tick.acceptedAtMs();
+        task.timerNames = names;
+        return task;
+    }
+
+    private WorkBatch.Task addMessageTask(Group group, long endOffset) {
+        long offset = group.executedOffset;
+        boolean precedesStepEnd = offset < group.stepEndOffset;
+        long limit = Math.min(endOffset - offset, LanePolicy.getRunLimit(group));
+        if (precedesStepEnd) {
+            limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
+        }
+        if (copiedMailbox != group.mailbox || copiedFirstOffset != offset) {
+            copyMessages(group.mailbox, offset, (int) limit);
+        }
+        int runCount = (int) Math.min(limit, copiedCount);
+        WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, isCommitDue(group, offset + runCount));
+        task.recordPosition = copiedPosition;
+        return task;
+    }
+
+    private WorkBatch.Task addReplayTask(Group group) {
+        byte[] record = group.mailbox.inbox.readMessage(group.executedOffset);
+        WorkBatch.Task task = addTask(group, Handler.MESSAGE, 1, isCommitDue(group, group.executedOffset + 1));
+        task.recordPosition = lane.batch.records.getSize();
+        lane.batch.records.writeRaw(record, 0, record.length);
+        return task;
+    }
+
+    /** Estimates the size of the range from the mean size of the retained events. */
+    private boolean hasLargeUncommittedRange(Group group, long endOffset) {
+        Inbox inbox = group.mailbox.inbox;
+        return inbox.getPredictedByteCount() >= commitBytes
+                && inbox.getPredictedByteCount() * (endOffset - group.proposedOffset)
+                        >= commitBytes * (inbox.getPredictedOffset() - inbox.getFirstOffset());
+    }
+
+    private void copyMessages(Mailbox mailbox, long firstOffset, int maxCount) {
+        ByteWriter records = lane.batch.records;
+        copiedMailbox = mailbox;
+        copiedFirstOffset = firstOffset;
+        copiedPosition = records.getSize();
+        for (copiedCount = 0;
+                copiedCount < maxCount && records.getSize() - copiedPosition < MAX_TASK_BYTES;
+                copiedCount++) {
+            long reference = mailbox.inbox.getReference(firstOffset + copiedCount);
+            if (!store.isMessage(reference)) {
+                break;
+            }
+            store.copyRecord(reference, records);
+        }
+    }
+
+    private WorkBatch.Task addLifecycleTask(Group group) {
+        Handler handler = group.getStopHandler();
+        if (handler == Handler.REPLACE) {
+            lane.load(group, group.getReplacements().getFirst().definition());
+        }
+        WorkBatch.Task task = addEventTask(group, new Event(handler, loop.getWallClockMs(), 0, ""));
+        if (handler == Handler.REPLACE && group.getReplacements().getFirst().keepsBriefcase()) {
+            task.runCount = 0;
+        }
+        return task;
+    }
+
+    private WorkBatch.Task addEventTask(Group group, Event event) {
+        WorkBatch.Task task = addTask(group, event.kind(), 1, true);
+        task.nowMs = event.acceptedAtMs();
+
+        return task;
+    }
+
+    private WorkBatch.Task addTask(Group group, Handler handler, int runCount, boolean mustCommit) {
+        if (group.slot == Group.NONE) {
+            lane.load(group, group.definition);
+        }
+        WorkBatch.Task task = lane.batch.addTask();
+        task.slot = group.slot;
+        task.handler = handler;
+        task.runCount = runCount;
+        task.recordPosition = 0;
+        task.firstOffset = group.executedOffset;
+        task.mustCommit = mustCommit;
+        return task;
+    }
+}

@@ -1,0 +1,74 @@
+package io.postrider.core.shard.term;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how long commands wait for a log entry, which costs the replicas much the same however small it is.
+ *
+ * <p>The unit of time is the measured duration of an entry, so entries grow when a machine is slow or busy. See
+ * journal/batch-once.md.
+ */
+final class EntryPacer {
+    /** The least mean time between entries, in percent of their duration. */
+    private static final int INTERVAL_PERCENT = 150;
+    /** Beyond this, the duration is that of a long link, on which entries can overlap. */
+    private static final long MAX_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Lets the commit and the output of a message follow its entry without a wait. */
+    private static final int BURST_INTERVAL_COUNT = 2;
+
+    private static final long MAX_STREAM_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int SMOOTHING_COUNT = 8;
+
+    private long durationNs;
+    /** When the next entry would start if all earlier ones had been one interval apart. */
+    private long scheduledNs;
+
+    private long lastMessageEntryNs;
+    private long messageGapNs = MAX_STREAM_WAIT_NS;
+    private long messageBytes;
+
+    EntryPacer(long nowNs) {
+        scheduledNs = nowNs;
+        lastMessageEntryNs = nowNs - MAX_STREAM_WAIT_NS;
+    }
+
+    /** Returns the delay of a command for which a message or caller waits. */
+    long getUrgentDelayNs(long nowNs) {
+        return Math.max(0, scheduledNs - BURST_INTERVAL_COUNT * getIntervalNs() - nowNs);
+    }
+
+    /** Returns how long a command can expect to join an entry of the current stream of messages. */
+    long getStreamDelayNs(long nowNs) {
+        long waitNs = messageGapNs * 3 / 2;
+        return Math.max(getUrgentDelayNs(nowNs), waitNs > MAX_STREAM_WAIT_NS ? 0 : lastMessageEntryNs + waitNs - nowNs);
+    }
+
+    /** Returns whether {@code byteCount} bytes of messages are as many as usually arrive during half an interval. */
+    boolean justifiesEntry(long byteCount) {
+        return 2 * byteCount * messageGapNs >= messageBytes * getIntervalNs();
+    }
+
+    /** After a busy mailbox has left, the batches of the others would seem too small for an entry. */
+    void resetMessageRate() {
+        messageBytes = 0;
+    }
+
+    void onEntryProposed(long nowNs, long messageByteCount) {
+        scheduledNs =
+                nowNs + Math.clamp(scheduledNs - nowNs, 0, BURST_INTERVAL_COUNT * getIntervalNs()) + getIntervalNs();
+        if (messageByteCount > 0) {
+            messageGapNs += (Math.min(nowNs - lastMessageEntryNs, MAX_STREAM_WAIT_NS) - messageGapNs) / SMOOTHING_COUNT;
+            // One large message is not a stream.
+            messageBytes += (Math.min(messageByteCount, 4 * messageBytes + 1024) - messageBytes) / SMOOTHING_COUNT;
+            lastMessageEntryNs = nowNs;
+        }
+    }
+
+    void onEntryApplied(long elapsedNs) {
+        durationNs += (Math.min(elapsedNs, MAX_DURATION_NS) - durationNs) / SMOOTHING_COUNT;
+    }
+
+    long getIntervalNs() {
+        return durationNs * INTERVAL_PERCENT / 100;
+    }
+}

@@ -1,0 +1,225 @@
+package io.postrider.core.shard.term;
+
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the node's {@link HeapBudget} to the channels, subscriptions, timers and outboxes of one shard. */
+public final class GrowthControl {
+    // Estimates of the heap use, with a name of ordinary length and the copy in a snapshot.
+    private static final long CHANNEL_BYTES = 384;
+    private static final long SUBSCRIPTION_BYTES = 256;
+    private static final long TIMER_BYTES = 256;
+
+    /** Every commit and acknowledgement visits all subscriptions of its mailbox. */
+    private static final int MAX_SUBSCRIPTION_COUNT = 10_000;
+
+    /** A move or snapshot encodes the timers of a mailbox in one step. */
+    private static final int MAX_TIMER_COUNT = 1_000_000;
+
+    // Acknowledged messages are kept for a first group only while the mailbox and all inboxes of the shard are this
+    // small.
+    private static final long MAX_KEEPING_INBOX_BYTES = 1 << 20;
+    private static final long MAX_KEEPING_SHARD_BYTES = 8 << 20;
+
+    private static final long MIN_OUTBOX_BYTES = 1024;
+    private static final int PAUSE_CHECK_INTERVAL_MS = 1000;
+
+    public final HeapBudget budget;
+
+    private final Leadership leadership;
+    private final long maxOutboxBytes;
+    private final Long2ObjectLinkedOpenHashMap<Mailbox> pausedMailboxes = new Long2ObjectLinkedOpenHashMap<>();
+    private final DeferredTask pauseCheck;
+
+    GrowthControl(Leadership leadership) {
+        this.leadership = leadership;
+        budget = leadership.context.pages().getHeapBudget();
+        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
+        pauseCheck = new DeferredTask(leadership, PAUSE_CHECK_INTERVAL_MS, this::checkPausedMailboxes);
+    }
+
+    /** Returns null unless {@code operation} would add state for which there is no space. */
+    public @Nullable Failure checkOperation(Mailbox mailbox, Operation operation) {
+        if (operation instanceof Operation.OpenChannel open && mailbox.channels.findBySender(open.sender()) == null) {
+            return reserveElement(mailbox, "channels", mailbox.channels.asList().size(), CHANNEL_BYTES);
+        }
+        if (operation instanceof Operation.OpenSubscription open && mailbox.findSubscription(open.name()) == null) {
+            int count = mailbox.subscriptions.size();
+            return count < MAX_SUBSCRIPTION_COUNT
+                    ? reserveElement(mailbox, "subscriptions", count, SUBSCRIPTION_BYTES)
+                    : new Failure(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "
+                                    + MAX_SUBSCRIPTION_COUNT);
+        }
+        return operation instanceof Operation.AttachGroups ? budget.checkSpace() : null;
+    }
+
+    /** Returns null if a group may change its number of timers to {@code count}, and otherwise the error message. */
+    public @Nullable String reserveTimers(int previousCount, int count) {
+        if (count == previousCount) {
+            return null;
+        }
+        String reason = count > Math.max(previousCount, MAX_TIMER_COUNT)
+                ? "the limit is " + MAX_TIMER_COUNT
+                : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
+        return reason == null ? null : "the group cannot have " + count + " timers: " + reason;
+    }
+
+    /**
+     * A full outbox pauses all groups of its mailbox. Dead letters pause only the group that caused them. Unapplied effects
+     * count here, but not for {@link #hasPausedGroup}, because such a pause ends by itself.
+     */
+    public boolean isPaused(Group group) {
+        long outboxBytes = group.mailbox.getOutboxBytes() + group.mailbox.proposedEffectBytes;
+        return exceedsOutboxLimit(outboxBytes) || exceedsDeadLetterLimit(group, outboxBytes);
+    }
+
+    public boolean isPausedByAppliedState(Group group) {
+        return isOutboxFull(group.mailbox) || hasTooManyDeadLetters(group);
+    }
+
+    public boolean hasPausedGroup(Mailbox mailbox) {
+        return isOutboxFull(mailbox)
+                || (mailbox.diagnostics != null && Arrays.stream(mailbox.groups).anyMatch(this::hasTooManyDeadLetters));
+    }
+
+    /** Returns the reason for {@link #hasPausedGroup}. */
+    public String describePause(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (hasTooManyDeadLetters(group) && !isOutboxFull(mailbox)) {
+                return "the dead letters of group '" + group.getName()
+                        + (mailbox.getOutboxBytes() == 0 ? "' have " : "' and the outbox have ")
+                        + describeExcess(
+                                getDeadLetterBytes(group) + mailbox.getOutboxBytes(), budget.getMaxDeadLetterBytes());
+            }
+        }
+        return "the outbox has " + describeExcess(mailbox.getOutboxBytes(), budget.getMaxOutboxBytes());
+    }
+
+    /** Schedules a paused mailbox again later, because its limit rises when the outboxes of other mailboxes drain. */
+    public void recordPause(Mailbox mailbox) {
+        if (mailbox.getOutboxBytes() <= maxOutboxBytes) {
+            pausedMailboxes.put(mailbox.id, mailbox);
+            pauseCheck.request();
+        }
+    }
+
+    /**
+     * Pauses a group that would skip its failed event during a shortage, which may be the failure's only cause. A refusal since
+     * the start of its batch counts too, because the failure itself can free enough heap to end the shortage.
+     */
+    public boolean postponeFailure(Group group, long startRefusalCount) {
+        group.awaitsHeapSpace = group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER
+                && (budget.getRefusalCount() != startRefusalCount || budget.checkSpace() != null);
+        if (group.awaitsHeapSpace) {
+            pausedMailboxes.put(group.mailbox.id, group.mailbox);
+            pauseCheck.request();
+        }
+        return group.awaitsHeapSpace;
+    }
+
+    public void onMailboxChanged(Mailbox mailbox) {
+        chargeQuotas(mailbox, mailbox.getOutboxBytes(), mailbox.getDeadLetterBytes());
+        if (mailbox.released.keptEventCount() > 0 && !hasSpaceForKeptMessages(mailbox)) {
+            discardKeptMessages(mailbox);
+        }
+    }
+
+    /** Call it after a refusal too, because acknowledged messages must not keep a sender waiting. */
+    public void discardKeptMessages(Mailbox mailbox) {
+        if (mailbox.released.keptEventCount() > 0) {
+            leadership.propose(new Command.DiscardKeptMessages(mailbox.id));
+        }
+    }
+
+    private boolean hasSpaceForKeptMessages(Mailbox mailbox) {
+        MessageStore store = leadership.state.store;
+        return mailbox.inbox.getByteCount()
+                        <= Math.min(
+                                MAX_KEEPING_INBOX_BYTES,
+                                leadership.context.getLimits().maxBacklogBytes() / 4)
+                && store.getLiveBytes() <= MAX_KEEPING_SHARD_BYTES
+                && store.getRecordCount() <= budget.getMaxBacklogCount(false) / 4;
+    }
+
+    public void onMailboxRemoved(Mailbox mailbox) {
+        chargeQuotas(mailbox, 0, 0);
+        pausedMailboxes.remove(mailbox.id);
+    }
+
+    private void chargeQuotas(Mailbox mailbox, long outboxBytes, long deadLetterBytes) {
+        if (outboxBytes != mailbox.chargedOutboxBytes) {
+            budget.outboxes.addUsedBytes(outboxBytes - mailbox.chargedOutboxBytes);
+            mailbox.chargedOutboxBytes = outboxBytes;
+        }
+        if (deadLetterBytes != mailbox.chargedDeadLetterBytes) {
+            budget.deadLetters.addUsedBytes(deadLetterBytes - mailbox.chargedDeadLetterBytes);
+            mailbox.chargedDeadLetterBytes = deadLetterBytes;
+        }
+    }
+
+    private boolean isOutboxFull(Mailbox mailbox) {
+        return exceedsOutboxLimit(mailbox.getOutboxBytes());
+    }
+
+    private boolean exceedsOutboxLimit(long byteCount) {
+        return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxOutboxBytes());
+    }
+
+    private boolean hasTooManyDeadLetters(Group group) {
+        return exceedsDeadLetterLimit(group, group.mailbox.getOutboxBytes());
+    }
+
+    /** Once a group has dead letters, everything in the outbox may become one too. */
+    private boolean exceedsDeadLetterLimit(Group group, long outboxBytes) {
+        long byteCount = getDeadLetterBytes(group);
+        return byteCount > getLimitBytes(0) && byteCount + outboxBytes > getLimitBytes(budget.getMaxDeadLetterBytes());
+    }
+
+    private static long getDeadLetterBytes(Group group) {
+        return group.mailbox.diagnostics == null ? 0 : group.mailbox.diagnostics.getDeadLetterBytes(group.getName());
+    }
+
+    private long getLimitBytes(long shareBytes) {
+        return Math.min(maxOutboxBytes, Math.max(MIN_OUTBOX_BYTES, shareBytes));
+    }
+
+    private String describeExcess(long byteCount, long shareBytes) {
+        long limitBytes = getLimitBytes(shareBytes);
+        return byteCount + " bytes; "
+                + (limitBytes == maxOutboxBytes ? "maxOutboxBytes is " : "the node's heap allows ") + limitBytes;
+    }
+
+    private void checkPausedMailboxes() {
+        List<Mailbox> mailboxes = List.copyOf(pausedMailboxes.values());
+        pausedMailboxes.clear();
+        for (Mailbox mailbox : mailboxes) {
+            for (Group group : mailbox.groups) {
+                group.awaitsHeapSpace = false;
+            }
+            leadership.state.listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    private @Nullable Failure reserveElement(Mailbox mailbox, String kind, int count, long elementBytes) {
+        String reason = budget.reserveSpace(elementBytes * count, elementBytes * (count + 1));
+        return reason == null
+                ? null
+                : new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "mailbox '" + mailbox.name + "' has " + count + " " + kind + " and no space for another: "
+                                + reason);
+    }
+}

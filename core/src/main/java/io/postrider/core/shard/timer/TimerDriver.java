@@ -1,0 +1,323 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.LiveTimers;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes a tick when the watermark has passed a timer. A group runs all timers that are due before a tick when it reaches
+ * the tick's event. A timer that a handler keeps postponing costs one check per delay, and no log entry.
+ */
+public final class TimerDriver {
+    private static final int RESOLUTION_MS = 4;
+    private static final int MIN_SLEEP_STEP_MS = 25;
+
+    /** Bounds the time that timers lose when all replicas restart. */
+    private static final int CLOCK_ENTRY_INTERVAL_MS = 5000;
+
+    /** The interval of ticks for a group that has yet to reach its last one. Each tick splits the tasks of all groups. */
+    private static final int BACKLOG_TICK_INTERVAL_MS = 250;
+
+    /** A sender that needs longer is found by a {@link RedirectQuery}. */
+    private static final int MOVE_HOLD_MS = 250;
+
+    private static final int MAX_CHECKED_COUNT = 16;
+
+    /** Exceeds the longest retry delay of a refused sender. */
+    private static final long REFUSAL_HOLD_MS = 2 * Backoff.DEFAULT.maxDelayMs();
+
+    public final RedirectTable redirects = new RedirectTable();
+    public final SenderWatermarks senders;
+
+    private final Leadership leadership;
+    private final ShardClock clock;
+    private final UpstreamWatermarks upstream;
+    private final TimerQueue sleepingGroups = new TimerQueue();
+
+    /** The groups that wait for the watermark. */
+    private final TimerQueue dueGroups = new TimerQueue();
+
+    private Cancellable wake = Cancellable.NONE;
+    private long wakeMs = Long.MAX_VALUE;
+    private boolean awaitsEntry;
+
+    public TimerDriver(Leadership leadership) {
+        this.leadership = leadership;
+        clock = leadership.clock;
+        upstream = new UpstreamWatermarks(leadership, this::proposeTicks);
+        senders = new SenderWatermarks(leadership, mailbox -> {
+            proposeTicks(mailbox);
+            if (mailbox.watched) {
+                leadership.state.listener.onMailboxChanged(mailbox);
+            }
+        });
+    }
+
+    /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
+    public List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs) {
+        clock.enablePauseChecks();
+        List<Effect> otherEffects = List.of();
+        for (int index = 0; index < effects.size(); index++) {
+            Effect effect = effects.get(index);
+            if (effect instanceof Effect.SetTimer timer) {
+                group.setLiveTimer(timer, nowMs);
+                scheduleGroup(group, nowMs + timer.delayMs());
+            } else if (effect instanceof Effect.CancelTimer(String name)) {
+                group.getLiveTimers().cancelTimer(name);
+            } else {
+                otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
+                otherEffects.add(effect);
+            }
+        }
+        return otherEffects;
+    }
+
+    public void completeExpirations(Group group, List<String> names) {
+        names.forEach(group.getLiveTimers()::completeExpiration);
+        scheduleGroup(group, findDueMs(group));
+    }
+
+    /** Starts again from the committed timers. */
+    public void resetGroup(Group group) {
+        removeGroup(group);
+        group.resetLiveTimers();
+        scheduleGroup(group, findDueMs(group));
+    }
+
+    public void rollBack(Group group) {
+        if (group.hasLiveTimers()) {
+            group.getLiveTimers().rollBack();
+            scheduleGroup(group, findDueMs(group));
+        }
+    }
+
+    public void removeGroup(Group group) {
+        sleepingGroups.removeGroup(group);
+        dueGroups.removeGroup(group);
+    }
+
+    /** Holds the timers of a mailbox that has refused messages, until their sender has tried again. */
+    public void onMessagesRefused(Mailbox mailbox) {
+        mailbox.refusalHold = TimerHold.of(
+                limitWatermark(mailbox, clock.getWatermarkMs()),
+                clock.getNowMs() + mailbox.clockOffsetMs + REFUSAL_HOLD_MS);
+    }
+
+    /** Proposes the due ticks, and returns the hold with which the mailbox must arrive, or null if no sender has to follow it. */
+    public @Nullable TimerHold prepareDeparture(Mailbox mailbox) {
+        // A mailbox that keeps moving may never stay until its groups are woken.
+        proposeTicks(mailbox);
+        if (mailbox.channels.asList().isEmpty()) {
+            return null;
+        }
+        long releaseMs =
+                Math.max(clock.getNowMs() + MOVE_HOLD_MS, clock.getHold().nextReleaseMs()) + mailbox.clockOffsetMs;
+        TimerHold hold = getHold(mailbox);
+        long limitMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
+        return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
+    }
+
+    /** Returns null while the delays of the mailbox's devices up to {@code requestMs}, on the mailbox's clock, are unknown. */
+    public OperationResult.@Nullable Delay measureDelay(Mailbox mailbox, Operation.MeasureDelay query, long requestMs) {
+        long nowMs = clock.getNowMs();
+        long dueMs = Math.min(nowMs, requestMs - mailbox.clockOffsetMs);
+        if (dueMs >= senders.requestWatermarkMs(mailbox, dueMs)) {
+            return null;
+        }
+        return new OperationResult.Delay(
+                nowMs
+                        + mailbox.clockOffsetMs
+                        - limitWatermark(mailbox, clock.predictWatermarkMs(nowMs))
+                        + UpstreamWatermarks.measureForwardingDelayMs(leadership, mailbox, query.destination()),
+                UpstreamWatermarks.listUpstreamMailboxes(mailbox, query.maxUpstreamCount()));
+    }
+
+    public OperationResult.Redirects listRedirects(long mailboxId) {
+        long nowMs = clock.getNowMs();
+        return new OperationResult.Redirects(
+                nowMs - clock.predictWatermarkMs(nowMs), redirects.listRedirects(mailboxId, nowMs));
+    }
+
+    /** Keeps a hold from hiding a real silence: timers that were due before {@code runs} were sent expire ahead of them. */
+    public void expireTimersBefore(Slice runs, Principal principal, long sentAfterMs) {
+        if (dueGroups.getFirstWakeMs() > sentAfterMs
+                || clock.getWatermarkMs() > sentAfterMs - ShardClock.TOLERATED_DELAY_MS) {
+            return;
+        }
+        long timeMs = Math.min(sentAfterMs, clock.getNowMs());
+        byte[] array = runs.array();
+        for (int position = runs.offset();
+                position < runs.offset() + runs.length();
+                position = MessageRun.findEnd(array, position)) {
+            Mailbox mailbox =
+                    leadership.state.findMailbox(LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID));
+            if (mailbox == null) {
+                continue;
+            }
+            for (Group group : mailbox.groups) {
+                if (group.timerWakeMs <= timeMs
+                        && findDueMs(group) < timeMs
+                        && isOnlyPendingRun(mailbox, principal, array, position)) {
+                    logTick(group, timeMs + mailbox.clockOffsetMs);
+                }
+            }
+        }
+    }
+
+    /** Returns false if an earlier message, another sender's, or the reply to a recent send may still be on its way. */
+    private static boolean isOnlyPendingRun(Mailbox mailbox, Principal principal, byte[] array, int position) {
+        List<Channel> channels = mailbox.channels.asList();
+        Channel channel = mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
+        return channel != null
+                && channel.sender.owner().equals(principal.getName())
+                && channel.getLastSequence() + 1 == LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)
+                && channels.size() + mailbox.getRoutes().size() <= MAX_CHECKED_COUNT
+                && channels.stream().allMatch(other -> other.closed || other.id == channel.id)
+                && mailbox.getRoutes().stream().allMatch(route -> route.idleMinutes > 1);
+    }
+
+    public void onEntryApplied(long proposedMs) {
+        awaitsEntry = false;
+        clock.onEntryApplied(proposedMs);
+        if (dueGroups.getFirstWakeMs() == Long.MAX_VALUE) {
+            return;
+        }
+        long nowMs = clock.getNowMs();
+        while (dueGroups.getFirstWakeMs() <= clock.getWatermarkMs()) {
+            dueGroups.removeFirstBucket().forEach(group -> proposeTick(group, nowMs));
+        }
+        requestEntryOrWake(nowMs);
+    }
+
+    /** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
+    private static long findDueMs(Group group) {
+        LiveTimers timers = group.hasLiveTimers() ? group.getLiveTimers() : null;
+        long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
+        return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
+    }
+
+    private static @Nullable TimerHold getHold(Mailbox mailbox) {
+        return mailbox.refusalHold != null ? mailbox.refusalHold : mailbox.moveHold;
+    }
+
+    /** Converts the shard's watermark to that of the mailbox, on the mailbox's clock. */
+    private static long limitWatermark(Mailbox mailbox, long shardWatermarkMs) {
+        TimerHold hold = getHold(mailbox);
+        long timeMs = shardWatermarkMs + mailbox.clockOffsetMs;
+        return hold == null ? timeMs : hold.limitTime(timeMs);
+    }
+
+    /** Examines the group after {@code dueMs}, unless it is examined earlier. */
+    private void scheduleGroup(Group group, long dueMs) {
+        if (dueMs < group.timerWakeMs - RESOLUTION_MS) {
+            removeGroup(group);
+            sleepingGroups.addGroup(group, dueMs + RESOLUTION_MS - Math.floorMod(dueMs, RESOLUTION_MS));
+            if (group.timerBucketIndex == 0 && group.timerWakeMs == sleepingGroups.getFirstWakeMs()) {
+                scheduleWake(clock.getNowMs(), group.timerWakeMs);
+            }
+        }
+    }
+
+    /** Approaches {@code targetMs} in steps, so that a pause of the process that ends just before it is noticed. */
+    private void scheduleWake(long nowMs, long targetMs) {
+        long remainingMs = Math.max(1, targetMs - nowMs);
+        long sleepMs = Math.min(remainingMs, Math.clamp(remainingMs / 4, MIN_SLEEP_STEP_MS, CLOCK_ENTRY_INTERVAL_MS));
+        if (nowMs + sleepMs < wakeMs) {
+            clock.enablePauseChecks();
+            wake.cancel();
+            wakeMs = nowMs + sleepMs;
+            wake = leadership.schedule(sleepMs, this::wakeGroups);
+        }
+    }
+
+    private void wakeGroups() {
+        clock.recordDelay(wakeMs);
+        long nowMs = clock.getNowMs();
+        while (sleepingGroups.getFirstWakeMs() <= nowMs) {
+            long bucketMs = sleepingGroups.getFirstWakeMs();
+            for (Group group : sleepingGroups.removeFirstBucket()) {
+                long dueMs = findDueMs(group);
+                if (dueMs < bucketMs) {
+                    dueGroups.addGroup(group, bucketMs);
+                } else {
+                    scheduleGroup(group, dueMs);
+                }
+            }
+        }
+        wakeMs = Long.MAX_VALUE;
+        requestEntryOrWake(nowMs);
+    }
+
+    private void requestEntryOrWake(long nowMs) {
+        long entryMs = dueGroups.getFirstWakeMs();
+        if (entryMs <= clock.getConfirmedMs()) {
+            entryMs = clock.getHold().findReleaseMs(clock.getConfirmedMs());
+        }
+        boolean isClockStale = sleepingGroups.getFirstWakeMs() != Long.MAX_VALUE
+                && nowMs - leadership.state.clockMs > CLOCK_ENTRY_INTERVAL_MS / 2;
+        if (!awaitsEntry && (entryMs <= nowMs || isClockStale)) {
+            awaitsEntry = true;
+            leadership.proposeLazily(new Command.AdvanceClock());
+        }
+        long targetMs = Math.min(sleepingGroups.getFirstWakeMs(), entryMs > nowMs ? entryMs : Long.MAX_VALUE);
+        if (targetMs != Long.MAX_VALUE) {
+            scheduleWake(nowMs, targetMs);
+        }
+    }
+
+    private void proposeTicks(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (group.hasLiveTimers()) {
+                proposeTick(group, clock.getNowMs());
+            }
+        }
+    }
+
+    private void proposeTick(Group group, long nowMs) {
+        Mailbox mailbox = group.mailbox;
+        LiveTimers timers = group.getLiveTimers();
+        long dueMs = findDueMs(group);
+        long tickMs = limitWatermark(mailbox, clock.getWatermarkMs());
+        if (dueMs >= clock.getWatermarkMs()) {
+            scheduleGroup(group, dueMs);
+        } else if (dueMs + mailbox.clockOffsetMs >= tickMs) {
+            long releaseMs = Objects.requireNonNull(getHold(mailbox))
+                    .findReleaseMs(clock.getWatermarkMs() + mailbox.clockOffsetMs);
+            scheduleGroup(group, releaseMs - mailbox.clockOffsetMs);
+        } else if (timers.reachedTickMs < timers.proposedTickMs
+                && tickMs < timers.proposedTickMs + BACKLOG_TICK_INTERVAL_MS) {
+            scheduleGroup(group, nowMs);
+        } else {
+            long upstreamMs =
+                    Math.min(upstream.requestWatermarkMs(mailbox, dueMs), senders.requestWatermarkMs(mailbox, dueMs));
+            if (dueMs >= upstreamMs) {
+                return;
+            }
+            logTick(group, Math.min(tickMs, Math.min(upstreamMs, nowMs) + mailbox.clockOffsetMs));
+        }
+    }
+
+    private void logTick(Group group, long tickMs) {
+        group.getLiveTimers().proposedTickMs = tickMs;
+        scheduleGroup(group, findDueMs(group));
+        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs));
+    }
+}
