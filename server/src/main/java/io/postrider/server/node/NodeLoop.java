@@ -20,6 +20,16 @@ import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.host.ReplicaHost;
+import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.config.ServiceFactory;
+import io.postrider.server.node.discovery.AddressBook;
+import io.postrider.server.node.discovery.CatalogClient;
+import io.postrider.server.node.placement.LoopContext;
+import io.postrider.server.node.policy.ControllerPolicy;
+import io.postrider.server.node.policy.ControllerQuorum;
+import io.postrider.server.node.support.Stopwatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +41,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one event loop. Only {@link #getWaitReason} may be called from other threads. */
-final class NodeLoop implements HostListener {
+final class NodeLoop implements HostListener, LoopContext {
     private static final int HANDOVER_POLL_INTERVAL_MS = 10;
     private static final int HANDOVER_TIMEOUT_MS = 3000;
 
@@ -65,7 +75,9 @@ final class NodeLoop implements HostListener {
         config = agent.getConfig();
         uptime = new Stopwatch(environment.loop());
         router = loopIndex == 0 ? agent.getRouter() : agent.createRouter(environment);
-        catalog = loopIndex == 0 ? agent.getCatalog() : new CatalogClient(agent, router);
+        catalog = loopIndex == 0
+                ? agent.getCatalog()
+                : new CatalogClient(agent.getDiscovery(), agent.getAddresses(), router);
     }
 
     static NodeLoop open(
@@ -86,37 +98,47 @@ final class NodeLoop implements HostListener {
                 environment.bulkExecutor(),
                 loop.config.settings().replication());
         loop.host = ReplicaHost.open(hostEnvironment, loop);
-        environment.network().setReceiver(FrameType.REQUEST, new RequestDispatcher(loop, environment.network()));
+        environment
+                .network()
+                .setReceiver(
+                        FrameType.REQUEST,
+                        new RequestDispatcher(agent, loop.router, environment.network(), loop.supervisors));
         return loop;
     }
 
-    NodeAgent getAgent() {
-        return agent;
+    @Override
+    public NodeConfig getConfig() {
+        return config;
     }
 
-    Router getRouter() {
+    @Override
+    public AddressBook getAddresses() {
+        return agent.getAddresses();
+    }
+
+    @Override
+    public Router getRouter() {
         return router;
     }
 
-    CatalogClient getCatalog() {
+    @Override
+    public CatalogClient getCatalog() {
         return catalog;
     }
 
-    ReplicaHost getHost() {
+    @Override
+    public ReplicaHost getHost() {
         return Objects.requireNonNull(host);
     }
 
-    long getUptimeMs() {
+    @Override
+    public long getUptimeMs() {
         return uptime.getElapsedMs();
     }
 
-    boolean isStopping() {
+    @Override
+    public boolean isStopping() {
         return isStopping;
-    }
-
-    @Nullable
-    ShardSupervisor findSupervisor(int shardId) {
-        return supervisors.get(shardId);
     }
 
     String getWaitReason() {
@@ -198,10 +220,11 @@ final class NodeLoop implements HostListener {
     @Override
     public StateMachine onReplicaCreated(Replica replica) {
         int shardId = replica.getShardId();
-        ControllerQuorum controllers = new ControllerQuorum(agent, router, replica);
+        ControllerQuorum controllers =
+                new ControllerQuorum(config.node().id(), agent.getControllers(), agent.getAddresses(), router, replica);
         ShardService service = factory.decorateService(shardId, createService(shardId, controllers));
         service.start(replica);
-        ShardSupervisor supervisor = new ShardSupervisor(this, replica, service, controllers);
+        ShardSupervisor supervisor = new ShardSupervisor(this, agent, replica, service, controllers);
         supervisors.put(shardId, supervisor);
         supervisor.scheduleCheck();
         if (shardId == ShardIds.CATALOG) {

@@ -1,6 +1,10 @@
 package io.postrider.server.node;
 
+import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.server.node.agent.NodeAgent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs tasks on the event loops of a node. */
-final class NodeLoops {
+final class NodeLoops implements NodeAgent.Replicas {
     private final List<EventLoop> eventLoops;
     private final AtomicReferenceArray<NodeLoop> nodeLoops;
 
@@ -40,7 +44,7 @@ final class NodeLoops {
     }
 
     /** Skips a loop that failed to open. */
-    void executeOnEach(Consumer<NodeLoop> task) {
+    private void executeOnEach(Consumer<NodeLoop> task) {
         for (int index = 0; index < eventLoops.size(); index++) {
             int loopIndex = index;
             eventLoops.get(loopIndex).execute(() -> {
@@ -63,6 +67,21 @@ final class NodeLoops {
                         callback.accept(results);
                     }
                 })));
+    }
+
+    @Override
+    public void bootstrapShard(Membership initialMembership) {
+        executeOnEach(loop -> loop.bootstrapShard(initialMembership));
+    }
+
+    @Override
+    public void applyAssignment(Assignment assignment) {
+        executeOnEach(loop -> loop.applyAssignment(assignment));
+    }
+
+    @Override
+    public void collectReports(boolean probesDisk, Consumer<List<NodeReport>> callback) {
+        gatherResults((loop, onResult) -> loop.collectReport(probesDisk, onResult), callback);
     }
 
     String getWaitReason() {

@@ -5,6 +5,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -20,12 +21,16 @@ import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.serving.RequestRelay;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Passes each request that one event loop receives to a shard's leader, to a replica's supervisor or to the agent. */
 final class RequestDispatcher implements Network.Receiver {
-    private final NodeLoop loop;
     private final NodeAgent agent;
+    private final Router router;
+    private final Map<Integer, ShardSupervisor> supervisors;
     private final RequestRelay relay;
 
     /** Equal for the retransmissions of one call on one connection. */
@@ -45,10 +50,11 @@ final class RequestDispatcher implements Network.Receiver {
         }
     }
 
-    RequestDispatcher(NodeLoop loop, Network network) {
-        this.loop = loop;
-        agent = loop.getAgent();
-        relay = new RequestRelay(loop, network);
+    RequestDispatcher(NodeAgent agent, Router router, Network network, Map<Integer, ShardSupervisor> supervisors) {
+        this.agent = agent;
+        this.router = router;
+        this.supervisors = supervisors;
+        relay = new RequestRelay(router, agent.getAddresses(), network);
     }
 
     @Override
@@ -106,7 +112,7 @@ final class RequestDispatcher implements Network.Receiver {
                     ClusterRequest.OfferLeadership _,
                     ClusterRequest.EstimateCommitLatency _,
                     ClusterRequest.RecoverReplica _ -> {
-                ShardSupervisor supervisor = loop.findSupervisor(shardId);
+                ShardSupervisor supervisor = supervisors.get(shardId);
                 if (supervisor == null) {
                     responder.accept(createRedirect(shardId));
                 } else {
@@ -117,12 +123,12 @@ final class RequestDispatcher implements Network.Receiver {
                 agent.submitRequest(
                         request,
                         principal.role(),
-                        response -> loop.getRouter().getLoop().execute(() -> responder.accept(response)));
+                        response -> router.getLoop().execute(() -> responder.accept(response)));
         }
     }
 
     private void dispatchToLeader(int shardId, Request request, Principal principal, Consumer<Response> responder) {
-        ShardSupervisor supervisor = loop.findSupervisor(shardId);
+        ShardSupervisor supervisor = supervisors.get(shardId);
         Failure revocation = agent.getControllers().checkRevocation(principal);
         if (supervisor == null || revocation != null) {
             responder.accept(revocation != null ? revocation : createRedirect(shardId));
@@ -133,7 +139,7 @@ final class RequestDispatcher implements Network.Receiver {
         } else if (principal.role() == Role.NODE
                 && ShardIds.isDataShard(shardId)
                 && supervisor.getShard().isLeader()
-                && loop.getRouter().getRelay().relayRequest(request, responder)) {
+                && router.getRelay().relayRequest(request, responder)) {
             return;
         }
         supervisor.getShard().onRequest(request, principal, new CheckedResponder(this, principal, responder));

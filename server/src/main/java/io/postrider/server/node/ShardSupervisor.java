@@ -15,6 +15,15 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.placement.LeadershipTransfer;
+import io.postrider.server.node.placement.LoopContext;
+import io.postrider.server.node.placement.MembershipReconciler;
+import io.postrider.server.node.placement.ReturnBackoff;
+import io.postrider.server.node.placement.SlowLeaderCheck;
+import io.postrider.server.node.policy.ControllerQuorum;
+import io.postrider.server.node.serving.HostedShard;
+import io.postrider.server.node.support.Stopwatch;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,7 +46,7 @@ final class ShardSupervisor {
     private static final int PEER_TIMEOUT_MS = 2000;
     private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
 
-    private final NodeLoop loop;
+    private final LoopContext loop;
     private final NodeAgent agent;
     private final EventLoop eventLoop;
     private final Replica replica;
@@ -64,12 +73,13 @@ final class ShardSupervisor {
     private boolean isReporting;
     private boolean isClosed;
 
-    ShardSupervisor(NodeLoop loop, Replica replica, ShardService service, ControllerQuorum controllers) {
+    ShardSupervisor(
+            LoopContext loop, NodeAgent agent, Replica replica, ShardService service, ControllerQuorum controllers) {
         this.loop = loop;
         this.replica = replica;
         this.service = service;
         this.controllers = controllers;
-        agent = loop.getAgent();
+        this.agent = agent;
         eventLoop = loop.getRouter().getLoop();
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
         slowLeaderCheck = new SlowLeaderCheck(loop, replica);
@@ -189,8 +199,7 @@ final class ShardSupervisor {
 
     /** A leader that is cut off from its followers must not keep its callers from looking for a successor. */
     private void answerPing(Consumer<Response> responder) {
-        Response response =
-                new Response.Leading(loop.getAgent().getConfig().cpuPercent().getAsInt());
+        Response response = new Response.Leading(loop.getConfig().cpuPercent().getAsInt());
         if (replica.getIsolationMs() >= MIN_ISOLATION_MS) {
             replica.confirmLeadership(() -> responder.accept(response));
         } else {
@@ -271,7 +280,7 @@ final class ShardSupervisor {
             }
         }
         if (replica.getShardId() == ShardIds.CATALOG) {
-            agent.reportCatalogMembership(replica.getMembership());
+            agent.getDiscovery().reportCatalogMembership(replica.getMembership());
         }
         if (reconciler != null) {
             reconciler.reconcileShard(plan != null ? plan : createDefaultPlan());
@@ -291,7 +300,7 @@ final class ShardSupervisor {
                 ? replica.getMembership().listMembers()
                 : MembershipReconciler.listSilentNodes(status);
         if (!silentNodes.isEmpty()) {
-            agent.reportSilentNodes(silentNodes);
+            agent.getDiscovery().reportSilentNodes(silentNodes);
         }
     }
 

@@ -1,6 +1,6 @@
 package io.postrider.server.process;
 
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 import io.postrider.transport.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;

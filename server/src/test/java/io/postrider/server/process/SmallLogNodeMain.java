@@ -1,7 +1,7 @@
 package io.postrider.server.process;
 
 import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 
 /** A node with small segments and early snapshots, whose data directory is small enough to commit. */
 public final class SmallLogNodeMain {

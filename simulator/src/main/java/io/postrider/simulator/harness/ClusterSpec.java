@@ -3,7 +3,7 @@ package io.postrider.simulator.harness;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 
 /** The topology and settings of a simulated cluster. Machine {@code i} is in site {@code i % siteCount}. */
 public record ClusterSpec(

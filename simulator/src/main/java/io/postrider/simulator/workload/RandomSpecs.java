@@ -3,7 +3,7 @@ package io.postrider.simulator.workload;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;

@@ -6,7 +6,7 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;

@@ -9,7 +9,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;

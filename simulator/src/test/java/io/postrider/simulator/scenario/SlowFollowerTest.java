@@ -3,7 +3,7 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Limits;
-import io.postrider.server.node.NodeSettings;
+import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.ObservedReplica;

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.discovery;
 
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
@@ -18,21 +18,23 @@ import java.util.function.Consumer;
  * One event loop's calls to the catalog. Unlike the router, it tries each replica once and then fails, so that
  * thousands of nodes neither poll an absent catalog nor fetch the whole topology to find it.
  */
-final class CatalogClient {
-    private final NodeAgent agent;
+public final class CatalogClient {
+    private final Discovery discovery;
+    private final AddressBook addresses;
     private final AdaptiveCaller caller;
     private final Router router;
     private long leaderId;
 
-    CatalogClient(NodeAgent agent, Router router) {
-        this.agent = agent;
+    public CatalogClient(Discovery discovery, AddressBook addresses, Router router) {
+        this.discovery = discovery;
+        this.addresses = addresses;
         this.router = router;
         caller = new AdaptiveCaller(router);
     }
 
     /** Calls {@code callback} later, with an {@code UNAVAILABLE} failure if no leader answered. */
-    void callCatalog(ClusterRequest.CatalogRequest request, Consumer<Response> callback) {
-        ClusterContact contact = agent.getDiscovery().getContact();
+    public void callCatalog(ClusterRequest.CatalogRequest request, Consumer<Response> callback) {
+        ClusterContact contact = discovery.getContact();
         if (contact == null) {
             failCall(callback);
         } else {
@@ -47,17 +49,17 @@ final class CatalogClient {
                 .max(Comparator.comparing(voter -> voter.id() == leaderId))
                 .orElse(null);
         if (node == null) {
-            agent.reportSilentNodes(membership.voters());
+            discovery.reportSilentNodes(membership.voters());
             failCall(callback);
             return;
         }
         triedIds.add(node.id());
-        caller.callNode(agent.getAddresses().resolveNode(node), request, response -> {
+        caller.callNode(addresses.resolveNode(node), request, response -> {
             if (response instanceof Response.NotLeader notLeader) {
                 leaderId = notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId();
                 Membership reported = notLeader.membership();
                 if (reported != null && reported.version() > membership.version()) {
-                    agent.reportCatalogMembership(reported);
+                    discovery.reportCatalogMembership(reported);
                     callNextReplica(reported, triedIds, request, callback);
                 } else {
                     callNextReplica(membership, triedIds, request, callback);

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.policy;
 
 import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.codec.Codec;
@@ -9,6 +9,10 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.discovery.CatalogClient;
+import io.postrider.server.node.support.CacheRefresher;
+import io.postrider.server.node.support.StateFile;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The process's copy of the cluster and site controllers, saved on disk. It is current while its lease lasts, and the
  * lease is renewed only on use. Without a lease, {@link ControllerQuorum} brings it up to date.
  */
-final class ControllerCache {
+public final class ControllerCache {
     private static final Codec<ControllerSet> CODEC = Codec.ofStored(ControllerSet.class);
     private static final int RENEWAL_TIMEOUT_MS = 250;
 
@@ -43,7 +47,7 @@ final class ControllerCache {
         }
     }
 
-    ControllerCache(CatalogClient catalog, LoopEnvironment environment) {
+    public ControllerCache(CatalogClient catalog, LoopEnvironment environment) {
         this.catalog = catalog;
         loop = environment.loop();
         file = new StateFile<>(environment, "controllers", CODEC);
@@ -52,13 +56,12 @@ final class ControllerCache {
         refresher = new CacheRefresher(loop, this::renewLease, () -> getVersion() < requiredVersion);
     }
 
-    long getVersion() {
+    public long getVersion() {
         return copy.controllers().version();
     }
 
     /** Returns null unless {@code principal} holds a revoked token. It needs no lease, so that no send waits for the catalog. */
-    @Nullable
-    Failure checkRevocation(Principal principal) {
+    public @Nullable Failure checkRevocation(Principal principal) {
         DeviceToken token = principal.token();
         return token != null && copy.revokedTokenIds().contains(token.id())
                 ? new Failure(
@@ -72,14 +75,14 @@ final class ControllerCache {
     }
 
     /** Returns whether the copy has reached {@code version}, and starts to fetch it if not. Call it on loop 0. */
-    boolean requireVersion(long version) {
+    public boolean requireVersion(long version) {
         requiredVersion = version;
         refresher.catchUp();
         return getVersion() >= version;
     }
 
     /** Call it on loop 0. */
-    boolean hasSaved(long version) {
+    public boolean hasSaved(long version) {
         return Objects.requireNonNullElse(file.getDurableValue(), ControllerSet.EMPTY)
                         .version()
                 >= version;
@@ -104,7 +107,7 @@ final class ControllerCache {
     }
 
     /** Answers another node, which gets no lease. */
-    ClusterResponse.ControllerLease readCopy(long knownVersion) {
+    public ClusterResponse.ControllerLease readCopy(long knownVersion) {
         ControllerSet controllers = copy.controllers();
         return new ClusterResponse.ControllerLease(controllers.version() > knownVersion ? controllers : null, 0);
     }

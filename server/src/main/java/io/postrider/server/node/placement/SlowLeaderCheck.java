@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.placement;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
@@ -11,6 +11,7 @@ import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import io.postrider.server.node.support.Stopwatch;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Makes a replica resign if its commits are delayed, for any cause, and the other voters would be much faster together.
  * See journal/slow-leaders.md.
  */
-final class SlowLeaderCheck {
+public final class SlowLeaderCheck {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderCheck.class);
     private static final int MIN_DELAY_MS = 40;
@@ -35,21 +36,21 @@ final class SlowLeaderCheck {
     private static final int PING_TIMEOUT_MS = 1000;
     private static final int SUBSTITUTE_DELAY_EXPIRY_MS = 300_000;
 
-    private final NodeLoop loop;
+    private final LoopContext loop;
     private final Replica replica;
     private final Stopwatch substituteDelayAge;
 
     private int substituteDelayMs;
     private int openQueryCount;
 
-    SlowLeaderCheck(NodeLoop loop, Replica replica) {
+    public SlowLeaderCheck(LoopContext loop, Replica replica) {
         this.loop = loop;
         this.replica = replica;
         substituteDelayAge = new Stopwatch(loop.getRouter().getLoop());
     }
 
     /** Returns the delay of the leader itself or of its fastest voter, whichever is longer. */
-    static Delay getCommitDelay(NodeLoop loop, ReplicaStatus status) {
+    static Delay getCommitDelay(LoopContext loop, ReplicaStatus status) {
         Delay local = loop.getHost().getDelayMonitor().getDelay();
         List<Delay> delays = status.followers().stream()
                 .filter(follower ->
@@ -66,18 +67,18 @@ final class SlowLeaderCheck {
     }
 
     /** The limit is half of that at which a leader resigns, so that leadership does not oscillate. */
-    static boolean isTooSlowToLead(Delay candidate, int leaderHighMs) {
+    public static boolean isTooSlowToLead(Delay candidate, int leaderHighMs) {
         return candidate.sustainedMs() > Math.max(MIN_DELAY_MS, (long) MIN_GAIN_FACTOR * leaderHighMs) / 2;
     }
 
     /** A delay that another leader has had too comes from the shard's load, and is no reason to resign again. */
-    void recordSubstituteDelay(int delayMs) {
+    public void recordSubstituteDelay(int delayMs) {
         substituteDelayMs = delayMs;
         substituteDelayAge.restart();
     }
 
     /** Requires leadership. */
-    void resignIfSlow() {
+    public void resignIfSlow() {
         ReplicaStatus status = replica.getStatus();
         long loadDelayMs = substituteDelayAge.getElapsedMs() < SUBSTITUTE_DELAY_EXPIRY_MS ? substituteDelayMs : 0;
         if (openQueryCount > 0
@@ -101,9 +102,9 @@ final class SlowLeaderCheck {
     }
 
     /** Answers, on a follower, with its own delay plus the round trip to another follower. */
-    void estimateCommitLatency(Consumer<Response> responder) {
+    public void estimateCommitLatency(Consumer<Response> responder) {
         NodeInfo leader = replica.getLeader();
-        long ownId = loop.getAgent().getConfig().node().id();
+        long ownId = loop.getConfig().node().id();
         NodeInfo other = replica.getMembership().voters().stream()
                 .filter(voter -> leader != null && voter.id() != leader.id() && voter.id() != ownId)
                 .findFirst()
@@ -146,11 +147,6 @@ final class SlowLeaderCheck {
 
     private void callNode(NodeInfo node, Request request, int timeoutMs, Consumer<Response> callback) {
         loop.getRouter()
-                .callNode(
-                        loop.getAgent().getAddresses().resolveNode(node),
-                        replica.getShardId(),
-                        request,
-                        timeoutMs,
-                        callback);
+                .callNode(loop.getAddresses().resolveNode(node), replica.getShardId(), request, timeoutMs, callback);
     }
 }

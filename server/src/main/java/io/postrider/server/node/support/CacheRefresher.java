@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.support;
 
 import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Runs the fetches of a cache one at a time, and keeps readers from waiting for a catalog that is slow or down. */
-final class CacheRefresher {
+public final class CacheRefresher {
     private static final Backoff BACKOFF = new Backoff(100, 5000);
 
     private final EventLoop loop;
@@ -23,13 +23,13 @@ final class CacheRefresher {
     private boolean hasFailed;
     private int retryCount;
 
-    interface Fetcher {
+    public interface Fetcher {
         /** Makes one attempt, and later reports whether the catalog answered. */
         void fetchChanges(Consumer<Boolean> callback);
     }
 
     /** {@code isBehind} says whether the cache is known to be stale, in which case fetches are repeated. */
-    CacheRefresher(EventLoop loop, Fetcher fetcher, BooleanSupplier isBehind) {
+    public CacheRefresher(EventLoop loop, Fetcher fetcher, BooleanSupplier isBehind) {
         this.loop = loop;
         this.fetcher = fetcher;
         this.isBehind = isBehind;
@@ -37,7 +37,7 @@ final class CacheRefresher {
     }
 
     /** Runs {@code onDone} later: after a fetch that starts after this call, or at the latest after {@code timeoutMs}. */
-    void awaitFetch(long timeoutMs, Runnable onDone) {
+    public void awaitFetch(long timeoutMs, Runnable onDone) {
         if (isFetching && (hasFailed || fetchAge.getElapsedMs() > timeoutMs)) {
             loop.execute(onDone);
             return;
@@ -46,13 +46,13 @@ final class CacheRefresher {
         startFetch();
     }
 
-    void catchUp() {
+    public void catchUp() {
         if (isBehind.getAsBoolean()) {
             startFetch();
         }
     }
 
-    void startFetch() {
+    public void startFetch() {
         if (isFetching) {
             return;
         }

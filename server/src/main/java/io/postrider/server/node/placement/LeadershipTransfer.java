@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.placement;
 
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -13,6 +13,8 @@ import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import io.postrider.server.node.serving.HostedShard;
+import io.postrider.server.node.support.Stopwatch;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** For one term of a shard's leader, returns leadership to the preferred node once that has kept up for long enough. */
-final class LeadershipTransfer {
+public final class LeadershipTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
 
     /** Includes the time in which the follower compiles the shard's handlers. */
@@ -36,7 +38,7 @@ final class LeadershipTransfer {
     /** A pause of this length restarts the wait of a node that has failed repeatedly. */
     private static final int MIN_PAUSE_MS = 100;
 
-    private final NodeLoop loop;
+    private final LoopContext loop;
     private final Replica replica;
     private final HostedShard shard;
     private final ReturnBackoff backoff;
@@ -49,7 +51,7 @@ final class LeadershipTransfer {
     private int transferCount;
     private boolean isBusy;
 
-    LeadershipTransfer(NodeLoop loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
+    public LeadershipTransfer(LoopContext loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
         this.backoff = backoff;
         this.loop = loop;
         this.replica = replica;
@@ -59,7 +61,7 @@ final class LeadershipTransfer {
     }
 
     /** Starts a transfer to the best voter that has caught up, if there is one. */
-    static void resignLeadership(Replica replica, @Nullable ShardPlan plan) {
+    public static void resignLeadership(Replica replica, @Nullable ShardPlan plan) {
         List<Long> desiredIds = plan == null ? List.of() : NodeInfo.listIds(plan.desired());
         replica.getStatus().followers().stream()
                 .filter(follower -> follower.isVoter() && follower.isCaughtUp())
@@ -68,7 +70,7 @@ final class LeadershipTransfer {
                 .ifPresent(replica::transferLeadership);
     }
 
-    void stop() {
+    public void stop() {
         if (pendingOffer != null) {
             pendingOffer.cancel();
             pendingOffer = null;
@@ -100,12 +102,12 @@ final class LeadershipTransfer {
                     > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
             warmUpMs = Math.max(
                     isBusy ? backoff.getBusyShardDelayMs() : backoff.getDelayMs(),
-                    isBusy ? loop.getAgent().getConfig().settings().warmUpMs() : 0);
+                    isBusy ? loop.getConfig().settings().warmUpMs() : 0);
         }
         // The first offer makes the node compile the handlers during the warm-up.
         if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
             offerLeadership(
-                    loop.getAgent().getAddresses().resolveNode(target.node()),
+                    loop.getAddresses().resolveNode(target.node()),
                     new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs(), ownDelay.highMs()));
         }
     }

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.agent;
 
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.Membership;
@@ -8,28 +8,39 @@ import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.discovery.CatalogClient;
+import io.postrider.server.node.placement.CandidateSearch;
+import io.postrider.server.node.policy.ControllerCache;
+import io.postrider.server.node.support.StateFile;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Registers the node with the catalog, and keeps its newest assignment, on loop 0. */
-final class Registration {
+public final class Registration {
     private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
     private static final Codec<Assignment> CODEC = Codec.ofStored(Assignment.class);
     private static final Backoff JOIN_BACKOFF = new Backoff(100, 10_000);
     private static final int ESTABLISHMENT_TIMEOUT_MS = 5000;
 
-    private final NodeAgent agent;
     private final NodeConfig config;
+    private final Router router;
+    private final CatalogClient catalog;
+    private final ControllerCache controllers;
+    private final Consumer<Assignment> onAssignmentChanged;
     private final EventLoop loop;
     private final StateFile<Assignment> file;
 
@@ -40,23 +51,30 @@ final class Registration {
     private boolean isJoining;
     private int joinCount;
 
-    Registration(NodeAgent agent, NodeConfig config, LoopEnvironment environment) {
-        this.agent = agent;
+    Registration(
+            NodeConfig config,
+            LoopEnvironment environment,
+            Router router,
+            CatalogClient catalog,
+            ControllerCache controllers,
+            Consumer<Assignment> onAssignmentChanged) {
         this.config = config;
+        this.router = router;
+        this.catalog = catalog;
+        this.controllers = controllers;
+        this.onAssignmentChanged = onAssignmentChanged;
         loop = environment.loop();
         file = new StateFile<>(environment, "assignment", CODEC);
         assignment = file.readValue();
     }
 
     /** May be called from any thread. */
-    @Nullable
-    Assignment getAssignment() {
+    public @Nullable Assignment getAssignment() {
         return assignment;
     }
 
     /** May be called from any thread. */
-    @Nullable
-    ShardPlan findPlan(int shardId) {
+    public @Nullable ShardPlan findPlan(int shardId) {
         Assignment current = assignment;
         return current == null
                 ? null
@@ -67,7 +85,7 @@ final class Registration {
     }
 
     /** May be called from any thread. */
-    String getWaitReason() {
+    public String getWaitReason() {
         Assignment current = assignment;
         if (current == null) {
             return "waiting for the catalog to register this node";
@@ -80,18 +98,18 @@ final class Registration {
         return needsShards ? "waiting for the first election of this node's shards" : "";
     }
 
-    void start() {
+    public void start() {
         Assignment saved = assignment;
         if (saved != null) {
             applyAssignment(saved);
-            agent.getControllers().requireVersion(saved.controllerVersion());
+            controllers.requireVersion(saved.controllerVersion());
         }
         sendJoin(saved == null ? 0 : saved.entryVersion());
     }
 
     /** Returns false, and fetches the assignment's controllers, if the node lacks them. The sender must then repeat it. */
     boolean offerAssignment(Assignment received) {
-        if (!agent.getControllers().requireVersion(received.controllerVersion())) {
+        if (!controllers.requireVersion(received.controllerVersion())) {
             return false;
         }
         Assignment current = assignment;
@@ -114,7 +132,7 @@ final class Registration {
     }
 
     private void applyAssignment(Assignment current) {
-        agent.onAssignmentChanged(current);
+        onAssignmentChanged.accept(current);
         for (ShardPlan plan : current.plans()) {
             if (isOwnShard(plan) && !plan.isEstablished() && watchedShardIds.add(plan.getShardId())) {
                 scheduleEstablishmentCheck(plan.getShardId());
@@ -129,19 +147,17 @@ final class Registration {
 
     private void sendJoin(long entryVersion) {
         isJoining = true;
-        agent.getCatalog()
-                .callCatalog(new ClusterRequest.Join(config.node(), config.process(), entryVersion), response -> {
-                    if (!(response instanceof ClusterResponse.Joined(Assignment received))
-                            || !offerAssignment(received)) {
-                        scheduleJoin(entryVersion);
-                        return;
-                    }
-                    Assignment newest = Objects.requireNonNull(assignment);
-                    isJoining = false;
-                    if (!isRegistered(newest)) {
-                        scheduleJoin(newest.entryVersion());
-                    }
-                });
+        catalog.callCatalog(new ClusterRequest.Join(config.node(), config.process(), entryVersion), response -> {
+            if (!(response instanceof ClusterResponse.Joined(Assignment received)) || !offerAssignment(received)) {
+                scheduleJoin(entryVersion);
+                return;
+            }
+            Assignment newest = Objects.requireNonNull(assignment);
+            isJoining = false;
+            if (!isRegistered(newest)) {
+                scheduleJoin(newest.entryVersion());
+            }
+        });
     }
 
     private boolean isRegistered(Assignment current) {
@@ -174,8 +190,8 @@ final class Registration {
             List<NodeInfo> preferred = new ArrayList<>(plan.membership().voters());
             preferred.addAll(plan.desired());
             new CandidateSearch(
-                            agent,
-                            agent.getRouter(),
+                            config.node(),
+                            router,
                             plan,
                             node -> !plan.leavingIds().contains(node.id())
                                     && config.failureDomain().isIndependent(node, voters))
@@ -190,11 +206,10 @@ final class Registration {
             return;
         }
         if (!voters.stream().allMatch(voter -> voter.isIn(plan.membership().voters()))) {
-            agent.getCatalog()
-                    .callCatalog(
-                            new ClusterRequest.RecreateShard(
-                                    plan.getShardId(), NodeInfo.listIds(voters.subList(1, voters.size()))),
-                            _ -> {});
+            catalog.callCatalog(
+                    new ClusterRequest.RecreateShard(
+                            plan.getShardId(), NodeInfo.listIds(voters.subList(1, voters.size()))),
+                    _ -> {});
         }
         scheduleEstablishmentCheck(plan.getShardId());
     }

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.config;
 
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerEngine;

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.discovery;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Memberships and old disks hold stale addresses, and nothing orders them. A differing address is therefore adopted
  * when the node answers there. The lookups may be called from any loop, and the rest only on loop 0.
  */
-final class AddressBook {
+public final class AddressBook {
     private static final int PROBE_TIMEOUT_MS = 2000;
 
     private final NodeInfo self;
@@ -39,24 +39,23 @@ final class AddressBook {
         }
     }
 
-    AddressBook(NodeInfo self, Router router) {
+    public AddressBook(NodeInfo self, Router router) {
         this.self = self;
         this.router = router;
         entries.put(self.id(), new Entry(self));
     }
 
     /** Returns {@code node} with its current address, and tracks that address from now on. */
-    NodeInfo resolveNode(NodeInfo node) {
+    public NodeInfo resolveNode(NodeInfo node) {
         return getEntry(node).node;
     }
 
-    @Nullable
-    NodeInfo findNode(long nodeId) {
+    public @Nullable NodeInfo findNode(long nodeId) {
         Entry entry = entries.get(nodeId);
         return entry == null ? null : entry.node;
     }
 
-    void offerAddress(NodeInfo claim) {
+    public void offerAddress(NodeInfo claim) {
         Entry entry = entries.get(claim.id());
         if (entry == null || entry.node.equals(claim) || claim.id() == self.id() || !probedAddresses.add(claim)) {
             return;
@@ -70,7 +69,7 @@ final class AddressBook {
     }
 
     /** Returns a view of {@code network} whose peers follow changes of address. */
-    Network wrapNetwork(Network network) {
+    public Network wrapNetwork(Network network) {
         return new Network() {
             @Override
             public Peer getPeer(NodeInfo node, int shardId) {

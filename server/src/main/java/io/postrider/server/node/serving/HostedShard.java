@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.serving;
 
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateMachine;
@@ -15,6 +15,7 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.Replica;
+import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a shard's service to its replica, and answers the open requests when leadership is lost. */
-final class HostedShard implements StateMachine {
+public final class HostedShard implements StateMachine {
     /** Beyond this, the oldest open request gets no {@code NotLeader}, and its caller finds the new leader by timeout. */
     private static final int MAX_TRACKED_REQUESTS = 65_536;
 
@@ -37,18 +38,18 @@ final class HostedShard implements StateMachine {
     private Set<Consumer<Response>> openResponders = new LinkedHashSet<>();
     private boolean isLeader;
 
-    HostedShard(Replica replica, ShardService service, AddressBook addresses, Runnable leadershipListener) {
+    public HostedShard(Replica replica, ShardService service, AddressBook addresses, Runnable leadershipListener) {
         this.replica = replica;
         this.service = service;
         this.addresses = addresses;
         this.leadershipListener = leadershipListener;
     }
 
-    boolean isLeader() {
+    public boolean isLeader() {
         return isLeader;
     }
 
-    void onRequest(Request request, Principal principal, Consumer<Response> responder) {
+    public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         // The empty polls of an isolated leader would hide its successor from a caller with many subscriptions.
         if (!isLeader || (request instanceof DataRequest.Execute && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
             responder.accept(createRedirect());
@@ -99,19 +100,18 @@ final class HostedShard implements StateMachine {
                 isPending);
     }
 
-    void prepareHandover() {
+    public void prepareHandover() {
         service.prepareHandover();
     }
 
-    Response createRedirect() {
+    public Response createRedirect() {
         NodeInfo leader = replica.getLeader();
         return new Response.NotLeader(
                 leader == null ? 0 : leader.id(), replica.getMembership().mapNodes(addresses::resolveNode));
     }
 
     /** Returns null unless this replica leads a data shard. */
-    @Nullable
-    ShardReport readShardReport() {
+    public @Nullable ShardReport readShardReport() {
         List<Response> responses = new ArrayList<>();
         if (isLeader && ShardIds.isDataShard(replica.getShardId())) {
             service.onRequest(new DataRequest.GetReport(), Principal.NODE, responses::add);

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.config;
 
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.FailureDomain;

@@ -1,10 +1,11 @@
-package io.postrider.server.node;
+package io.postrider.server.node.placement;
 
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.server.node.support.Stopwatch;
 import org.jspecify.annotations.Nullable;
 
 /** Counts how often a shard's preferred node has recently lost the leadership. Every replica counts, since any may succeed it. */
-final class ReturnBackoff {
+public final class ReturnBackoff {
     private static final int INITIAL_DELAY_MS = 4000;
     private static final int MAX_FAILURE_COUNT = 6;
     /** A saturated machine seems fit as soon as it stops leading, and each return to it delays outputs for seconds. */
@@ -24,17 +25,17 @@ final class ReturnBackoff {
     private boolean isPreferredLeading;
     private boolean wasSlow;
 
-    ReturnBackoff(EventLoop loop) {
+    public ReturnBackoff(EventLoop loop) {
         this.loop = loop;
         leadershipAge = new Stopwatch(loop);
     }
 
     /** A leader that resigns now is not trusted even once, because its successor needs some seconds to measure its delay. */
-    void observeSlowLeader() {
+    public void observeSlowLeader() {
         slowLeaderAge = new Stopwatch(loop);
     }
 
-    void observeLeader(long leaderId, long currentPreferredId) {
+    public void observeLeader(long leaderId, long currentPreferredId) {
         if (preferredId != currentPreferredId) {
             preferredId = currentPreferredId;
             failureCount = 0;

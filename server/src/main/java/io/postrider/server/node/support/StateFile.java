@@ -1,8 +1,9 @@
-package io.postrider.server.node;
+package io.postrider.server.node.support;
 
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.disk.MetadataFile;
+import io.postrider.server.node.config.LoopEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A value that is saved off the event loop. Only the newest of several waiting values is written. */
-final class StateFile<T> {
+public final class StateFile<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
     private static final int RETRY_DELAY_MS = 5000;
 
@@ -25,15 +26,14 @@ final class StateFile<T> {
     private @Nullable T durableValue;
     private boolean isWriting;
 
-    StateFile(LoopEnvironment environment, String name, Codec<T> codec) {
+    public StateFile(LoopEnvironment environment, String name, Codec<T> codec) {
         this.environment = environment;
         this.codec = codec;
         file = new MetadataFile(environment.disk(), "cluster-" + name);
     }
 
     /** Blocks. A damaged file counts as absent, because the cluster can supply its content again. */
-    @Nullable
-    T readValue() {
+    public @Nullable T readValue() {
         try {
             Slice content = file.read();
             durableValue = content == null ? null : codec.decode(content);
@@ -45,18 +45,17 @@ final class StateFile<T> {
     }
 
     /** Returns the value that was last read or completely written. */
-    @Nullable
-    T getDurableValue() {
+    public @Nullable T getDurableValue() {
         return durableValue;
     }
 
-    void writeValue(T value) {
+    public void writeValue(T value) {
         waitingValue = value;
         startWrite();
     }
 
     /** Runs {@code onDurable} once {@code value} or a later one is durable, and never if that write fails. */
-    void writeValue(T value, Runnable onDurable) {
+    public void writeValue(T value, Runnable onDurable) {
         callbacks.add(onDurable);
         writeValue(value);
     }

@@ -1,9 +1,8 @@
-package io.postrider.server.node;
+package io.postrider.server.node.agent;
 
 import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ReportCollector;
 import io.postrider.protocol.cluster.ShardIds;
@@ -18,16 +17,22 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.discovery.AddressBook;
+import io.postrider.server.node.discovery.CatalogClient;
+import io.postrider.server.node.discovery.Discovery;
+import io.postrider.server.node.policy.ControllerCache;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The parts of a node that exist once per process. They run on loop 0; the {@code report} and {@code create} methods
+ * The parts of a node that exist once per process. They run on loop 0; {@link #createRouter}, {@link #submitRequest}
  * and the getters may be called from any loop.
  */
-final class NodeAgent {
+public final class NodeAgent {
     private final NodeConfig config;
-    private final NodeLoops loops;
+    private final Replicas replicas;
     private final Router router;
     private final CatalogClient catalog;
     private final AddressBook addresses;
@@ -36,59 +41,69 @@ final class NodeAgent {
     private final Discovery discovery;
     private final Registration registration;
 
-    NodeAgent(NodeConfig config, LoopEnvironment environment, NodeLoops loops) {
-        this.config = config;
-        this.loops = loops;
-        topology = new TopologyCache(this, environment);
-        router = createRouter(environment);
-        catalog = new CatalogClient(this, router);
-        addresses = new AddressBook(config.node(), router);
-        controllers = new ControllerCache(catalog, environment);
-        discovery = new Discovery(this, config, environment, router);
-        registration = new Registration(this, config, environment);
+    /** The replicas on all loops of the node. */
+    public interface Replicas {
+        void bootstrapShard(Membership initialMembership);
+
+        void applyAssignment(Assignment assignment);
+
+        /** Calls {@code callback} on loop 0, with one report per loop. */
+        void collectReports(boolean probesDisk, Consumer<List<NodeReport>> callback);
     }
 
-    void start() {
+    public NodeAgent(NodeConfig config, LoopEnvironment environment, Replicas replicas) {
+        this.config = config;
+        this.replicas = replicas;
+        router = createRouter(environment);
+        addresses = new AddressBook(config.node(), router);
+        discovery = new Discovery(config, environment, router, addresses, this::onClusterFound);
+        catalog = new CatalogClient(discovery, addresses, router);
+        controllers = new ControllerCache(catalog, environment);
+        registration = new Registration(config, environment, router, catalog, controllers, this::onAssignmentChanged);
+        topology = new TopologyCache(config, environment, router, catalog, discovery, registration);
+    }
+
+    public void start() {
         discovery.start();
     }
 
-    NodeConfig getConfig() {
+    public NodeConfig getConfig() {
         return config;
     }
 
-    Router getRouter() {
+    public Router getRouter() {
         return router;
     }
 
-    CatalogClient getCatalog() {
+    public CatalogClient getCatalog() {
         return catalog;
     }
 
-    AddressBook getAddresses() {
+    public AddressBook getAddresses() {
         return addresses;
     }
 
-    TopologyCache getTopology() {
+    public TopologyCache getTopology() {
         return topology;
     }
 
-    ControllerCache getControllers() {
+    public ControllerCache getControllers() {
         return controllers;
     }
 
-    Discovery getDiscovery() {
+    public Discovery getDiscovery() {
         return discovery;
     }
 
-    Registration getRegistration() {
+    public Registration getRegistration() {
         return registration;
     }
 
-    String getWaitReason() {
+    public String getWaitReason() {
         return discovery.getContact() == null ? discovery.getFormation().getWaitReason() : registration.getWaitReason();
     }
 
-    Router createRouter(LoopEnvironment environment) {
+    public Router createRouter(LoopEnvironment environment) {
         return new Router(
                 environment.loop(),
                 environment.network(),
@@ -100,33 +115,25 @@ final class NodeAgent {
 
                     @Override
                     public void refresh(Runnable onDone) {
-                        loops.executeOnFirst(
-                                () -> topology.refresh(() -> environment.loop().execute(onDone)));
+                        router.getLoop()
+                                .execute(() -> topology.refresh(
+                                        () -> environment.loop().execute(onDone)));
                     }
                 },
                 config.node());
     }
 
-    /** Starts a search for newer addresses of {@code nodes}. */
-    void reportSilentNodes(List<NodeInfo> nodes) {
-        loops.executeOnFirst(() -> discovery.addSilentNodes(nodes));
-    }
-
-    void reportCatalogMembership(Membership membership) {
-        loops.executeOnFirst(() -> discovery.learnCatalog(membership));
-    }
-
-    void onClusterFound(ClusterContact contact) {
+    private void onClusterFound(ClusterContact contact) {
         for (int shardId = 0; shardId < ShardIds.FIRST_DATA_SHARD; shardId++) {
             Membership membership = contact.getInitialMembership(shardId);
             if (registration.getAssignment() == null) {
-                loops.executeOnEach(loop -> loop.bootstrapShard(membership));
+                replicas.bootstrapShard(membership);
             }
         }
         registration.start();
     }
 
-    void onAssignmentChanged(Assignment assignment) {
+    private void onAssignmentChanged(Assignment assignment) {
         topology.requireVersion(assignment.mirrorVersion());
         Membership catalogMembership = assignment.systemShards().getFirst();
         discovery.learnCatalog(catalogMembership);
@@ -135,12 +142,12 @@ final class NodeAgent {
             plan.membership().voters().forEach(addresses::offerAddress);
             plan.desired().forEach(addresses::offerAddress);
         }
-        loops.executeOnEach(loop -> loop.applyAssignment(assignment));
+        replicas.applyAssignment(assignment);
     }
 
     /** Handles, on loop 0, a request that any loop received. */
-    void submitRequest(ClusterRequest request, Role role, Consumer<Response> responder) {
-        loops.executeOnFirst(() -> onRequest(request, role, responder));
+    public void submitRequest(ClusterRequest request, Role role, Consumer<Response> responder) {
+        router.getLoop().execute(() -> onRequest(request, role, responder));
     }
 
     private void onRequest(ClusterRequest request, Role role, Consumer<Response> responder) {
@@ -179,7 +186,7 @@ final class NodeAgent {
         return new ClusterResponse.NodeReports(reports, router.getLoop().getWallClockMs());
     }
 
-    void collectReport(boolean isDetailed, boolean probesDisk, Consumer<NodeReport> callback) {
+    public void collectReport(boolean isDetailed, boolean probesDisk, Consumer<NodeReport> callback) {
         Consumer<List<NodeReport>> merge = parts -> callback.accept(new NodeReport(
                 config.node().id(),
                 config.process(),
@@ -189,7 +196,7 @@ final class NodeAgent {
                 parts.stream().mapToInt(NodeReport::delayMs).max().orElse(0),
                 NodeReport.ClockOffset.ZERO));
         if (isDetailed) {
-            loops.<NodeReport>gatherResults((loop, onResult) -> loop.collectReport(probesDisk, onResult), merge);
+            replicas.collectReports(probesDisk, merge);
         } else {
             merge.accept(List.of());
         }

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.serving;
 
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Response;

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.discovery;
 
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
@@ -13,6 +13,10 @@ import io.postrider.protocol.rpc.ClusterResponse.FoundingVote;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.support.StateFile;
+import io.postrider.server.node.support.Stopwatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * of which may name a living cluster, and unless three or more acceptors all grant its ballot, it first leaves a living
  * cluster time to announce itself.
  */
-final class Formation {
+public final class Formation {
     private static final Logger LOGGER = LoggerFactory.getLogger(Formation.class);
     private static final Codec<FoundingVote> CODEC = Codec.ofStored(FoundingVote.class);
     private static final int MAX_ACCEPTOR_COUNT = 5;
@@ -81,7 +85,7 @@ final class Formation {
     }
 
     /** May be called from any thread. */
-    String getWaitReason() {
+    public String getWaitReason() {
         return "waiting for a cluster, which forms once " + Membership.REPLICA_COUNT + " "
                 + config.failureDomain().name().toLowerCase(Locale.ROOT) + "s and " + getQuorumSize() + " of the seeds "
                 + acceptors.stream()
@@ -97,11 +101,11 @@ final class Formation {
         }
     }
 
-    void stop() {
+    public void stop() {
         candidates.clear();
     }
 
-    void onProposal(ClusterRequest.ProposeFounders proposal, Consumer<Response> responder) {
+    public void onProposal(ClusterRequest.ProposeFounders proposal, Consumer<Response> responder) {
         boolean isPrepare = proposal.founders().isEmpty();
         // Promising each ballot once makes it belong to one proposer.
         if (isPrepare ? proposal.ballot() <= vote.promisedBallot() : proposal.ballot() < vote.promisedBallot()) {

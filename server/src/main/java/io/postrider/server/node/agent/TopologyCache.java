@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.agent;
 
 import io.postrider.core.catalog.CatalogShard;
 import io.postrider.protocol.cluster.Assignment;
@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
@@ -17,6 +18,12 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.runtime.WorkBudget;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.discovery.CatalogClient;
+import io.postrider.server.node.discovery.Discovery;
+import io.postrider.server.node.support.CacheRefresher;
+import io.postrider.server.node.support.StateFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only {@link #getSnapshot} and {@link #schedulePrefetch} may be called off loop 0.
  */
-final class TopologyCache {
+public final class TopologyCache {
     private static final Codec<Topology> CODEC = Codec.ofStored(Topology.class);
     private static final int REFRESH_TIMEOUT_MS = 1000;
     private static final int FIRST_FETCH_TIMEOUT_MS = 4000;
@@ -44,7 +51,11 @@ final class TopologyCache {
 
     private static final long MAX_COPY_BACKLOG_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final NodeAgent agent;
+    private final NodeConfig config;
+    private final Router router;
+    private final CatalogClient catalog;
+    private final Discovery discovery;
+    private final Registration registration;
     private final EventLoop loop;
     private final StateFile<Topology> file;
     private final CacheRefresher refresher;
@@ -56,8 +67,18 @@ final class TopologyCache {
     private boolean hasFetched;
     private boolean isSaveScheduled;
 
-    TopologyCache(NodeAgent agent, LoopEnvironment environment) {
-        this.agent = agent;
+    TopologyCache(
+            NodeConfig config,
+            LoopEnvironment environment,
+            Router router,
+            CatalogClient catalog,
+            Discovery discovery,
+            Registration registration) {
+        this.config = config;
+        this.router = router;
+        this.catalog = catalog;
+        this.discovery = discovery;
+        this.registration = registration;
         loop = environment.loop();
         file = new StateFile<>(environment, "topology", CODEC);
         refresher = new CacheRefresher(loop, this::fetchChanges, () -> snapshot.getVersion() < requiredVersion);
@@ -68,15 +89,15 @@ final class TopologyCache {
         }
     }
 
-    TopologySnapshot getSnapshot() {
+    public TopologySnapshot getSnapshot() {
         return snapshot;
     }
 
-    void setLocalCatalog(@Nullable CatalogShard catalog) {
-        localCatalog = catalog;
+    public void setLocalCatalog(@Nullable CatalogShard shard) {
+        localCatalog = shard;
     }
 
-    void refresh(Runnable onDone) {
+    public void refresh(Runnable onDone) {
         refresher.awaitFetch(snapshot.getVersion() == 0 ? FIRST_FETCH_TIMEOUT_MS : REFRESH_TIMEOUT_MS, onDone);
     }
 
@@ -86,7 +107,7 @@ final class TopologyCache {
     }
 
     /** Fetches once in the next seconds, so that a later move does not depend on the catalog. */
-    void schedulePrefetch() {
+    public void schedulePrefetch() {
         if (!isPrefetchScheduled) {
             isPrefetchScheduled = true;
             loop.execute(() -> loop.schedule(
@@ -101,7 +122,7 @@ final class TopologyCache {
     }
 
     private void answerClient(long afterVersion, Role role, Consumer<Response> responder) {
-        Assignment assignment = agent.getRegistration().getAssignment();
+        Assignment assignment = registration.getAssignment();
         if (afterVersion == 0
                 && assignment != null
                 && copyBudget.reserveTime(COPY_COST_NS_PER_NODE * snapshot.getNodeCount(), loop.getNanoTime())
@@ -129,11 +150,11 @@ final class TopologyCache {
                     node.state(),
                     new ProcessInfo(0, "", node.process().httpUrl())));
         }
-        return new Topology(snapshot.getVersion(), agent.getConfig().validator().limits(), nodes, changes.shards());
+        return new Topology(snapshot.getVersion(), config.validator().limits(), nodes, changes.shards());
     }
 
     private void fetchChanges(Consumer<Boolean> callback) {
-        Assignment assignment = agent.getRegistration().getAssignment();
+        Assignment assignment = registration.getAssignment();
         if (!hasFetched && assignment != null && assignment.mirrorVersion() == 0) {
             fetchFromMirror(MIRROR_TIMEOUT_MS, () -> fetchFromCatalog(callback));
         } else {
@@ -142,7 +163,7 @@ final class TopologyCache {
     }
 
     private void fetchFromCatalog(Consumer<Boolean> callback) {
-        agent.getCatalog().callCatalog(new ClusterRequest.ReadTopology(snapshot.getVersion()), response -> {
+        catalog.callCatalog(new ClusterRequest.ReadTopology(snapshot.getVersion()), response -> {
             onResponse(response);
             if (response instanceof Failure) {
                 readLocalCatalog();
@@ -164,29 +185,28 @@ final class TopologyCache {
     }
 
     private void fetchFromMirror(int timeoutMs, Runnable onDone) {
-        Assignment assignment = agent.getRegistration().getAssignment();
+        Assignment assignment = registration.getAssignment();
         List<NodeInfo> mirrors = assignment == null
                 ? listInitialMirrors()
                 : assignment.systemShards().stream()
                         .flatMap(shard -> shard.voters().stream())
                         .toList();
         NodeInfo mirror = mirrors.get(loop.getRandom().nextInt(mirrors.size()));
-        agent.getRouter()
-                .callNode(
-                        mirror,
-                        ShardIds.CATALOG,
-                        new ClusterRequest.GetCachedTopology(snapshot.getVersion()),
-                        timeoutMs,
-                        response -> {
-                            onResponse(response);
-                            onDone.run();
-                        });
+        router.callNode(
+                mirror,
+                ShardIds.CATALOG,
+                new ClusterRequest.GetCachedTopology(snapshot.getVersion()),
+                timeoutMs,
+                response -> {
+                    onResponse(response);
+                    onDone.run();
+                });
     }
 
     /** The other seeds may all have left the cluster. */
     private List<NodeInfo> listInitialMirrors() {
-        ClusterContact contact = agent.getDiscovery().getContact();
-        List<NodeInfo> mirrors = new ArrayList<>(agent.getConfig().seeds());
+        ClusterContact contact = discovery.getContact();
+        List<NodeInfo> mirrors = new ArrayList<>(config.seeds());
         if (contact != null) {
             mirrors.addAll(contact.catalog().voters());
         }

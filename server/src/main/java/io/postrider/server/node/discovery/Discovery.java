@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.discovery;
 
 import io.postrider.protocol.cluster.ClusterContact;
 import io.postrider.protocol.cluster.Membership;
@@ -7,10 +7,15 @@ import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.support.StateFile;
+import io.postrider.server.node.support.Stopwatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>A node that lacks nothing sends nothing, except that catalog replicas keep announcing the cluster to the seeds.
  * That is how a seed that lost its disk learns that it must not found another.
  */
-final class Discovery {
+public final class Discovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
     private static final Codec<ClusterContact> CODEC = Codec.ofStored(ClusterContact.class);
     private static final Backoff ROUND_BACKOFF = new Backoff(50, 700);
@@ -51,7 +57,10 @@ final class Discovery {
     /** An empty seed calls the other acceptors itself before it can found a cluster, so they rarely need to announce. */
     private static final int ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT = 16;
 
-    private final NodeAgent agent;
+    private final List<NodeInfo> seeds;
+    private final AddressBook addresses;
+    private final TopologySource topology;
+    private final Consumer<ClusterContact> onClusterFound;
     private final EventLoop loop;
     private final Topology.NodeEntry self;
     private final StateFile<ClusterContact> file;
@@ -77,8 +86,16 @@ final class Discovery {
     private long nextProbeMs;
     private long probeCount;
 
-    Discovery(NodeAgent agent, NodeConfig config, LoopEnvironment environment, Router router) {
-        this.agent = agent;
+    public Discovery(
+            NodeConfig config,
+            LoopEnvironment environment,
+            Router router,
+            AddressBook addresses,
+            Consumer<ClusterContact> onClusterFound) {
+        this.addresses = addresses;
+        this.onClusterFound = onClusterFound;
+        seeds = config.seeds();
+        topology = router.getTopology();
         loop = environment.loop();
         self = new Topology.NodeEntry(config.node(), Topology.NodeState.ACTIVE, config.process());
         file = new StateFile<>(environment, "contact", CODEC);
@@ -91,49 +108,56 @@ final class Discovery {
     }
 
     /** May be called from any thread. */
-    @Nullable
-    ClusterContact getContact() {
+    public @Nullable ClusterContact getContact() {
         return contact;
     }
 
-    Formation getFormation() {
+    public Formation getFormation() {
         return formation;
     }
 
-    void start() {
+    public void start() {
         ClusterContact saved = contact;
         if (saved != null) {
-            agent.onClusterFound(saved);
+            onClusterFound.accept(saved);
             runRound();
             return;
         }
         // One seed is usually enough, which matters when thousands of nodes start at once.
-        sendDiscover(chooseRandom(agent.getConfig().seeds()), List.of(), this::runRound);
+        sendDiscover(chooseRandom(seeds), List.of(), this::runRound);
     }
 
-    void setHostsCatalog(boolean isHosted) {
+    public void setHostsCatalog(boolean isHosted) {
         hostsCatalog = isHosted;
     }
 
-    void addSilentNodes(List<NodeInfo> nodes) {
-        nodes.forEach(node -> silentNodes.put(node.id(), node));
-        silentNodes.remove(self.info().id());
+    /** Starts a search for newer addresses of {@code nodes}. May be called from any thread. */
+    public void reportSilentNodes(List<NodeInfo> nodes) {
+        loop.execute(() -> {
+            nodes.forEach(node -> silentNodes.put(node.id(), node));
+            silentNodes.remove(self.info().id());
+        });
     }
 
-    void learnCatalog(Membership membership) {
+    /** May be called from any thread. */
+    public void reportCatalogMembership(Membership membership) {
+        loop.execute(() -> learnCatalog(membership));
+    }
+
+    public void learnCatalog(Membership membership) {
         ClusterContact current = contact;
         if (current != null) {
             learnContact(new ClusterContact(current.founders(), membership));
         }
     }
 
-    Response onDiscover(ClusterRequest.Discover request) {
+    public Response onDiscover(ClusterRequest.Discover request) {
         NodeInfo sender = request.sender().info();
         claims.putAndMoveToLast(sender.id(), sender);
         if (claims.size() > MAX_CLAIM_COUNT) {
             claims.removeFirst();
         }
-        agent.getAddresses().offerAddress(sender);
+        addresses.offerAddress(sender);
         learnContact(request.contact());
         if (contact == null) {
             formation.addCandidate(request.sender());
@@ -151,18 +175,18 @@ final class Discovery {
     }
 
     private List<NodeInfo> listAddresses(List<Long> nodeIds) {
-        List<NodeInfo> addresses = new ArrayList<>(List.of(self.info()));
+        List<NodeInfo> known = new ArrayList<>(List.of(self.info()));
         for (long nodeId : nodeIds) {
             NodeInfo claim = claims.get(nodeId);
             if (claim != null) {
-                addresses.add(claim);
+                known.add(claim);
             }
-            Topology.NodeEntry entry = agent.getTopology().getSnapshot().getNode(nodeId);
+            Topology.NodeEntry entry = topology.getSnapshot().getNode(nodeId);
             if (entry != null && !entry.info().equals(claim)) {
-                addresses.add(entry.info());
+                known.add(entry.info());
             }
         }
-        return addresses;
+        return known;
     }
 
     private void runRound() {
@@ -178,7 +202,7 @@ final class Discovery {
             targets.addAll(formation.getAcceptors());
         }
         if (isSearching) {
-            targets.add(chooseRandom(agent.getConfig().seeds()));
+            targets.add(chooseRandom(seeds));
         }
         if (current == null) {
             formation.tryPropose();
@@ -187,7 +211,6 @@ final class Discovery {
             lookupIntervalMs =
                     isNewOutage ? MIN_LOOKUP_INTERVAL_MS : Math.min(MAX_LOOKUP_INTERVAL_MS, lookupIntervalMs * 3 / 2);
             lookupAge.restart();
-            AddressBook addresses = agent.getAddresses();
             targets.add(chooseRandom(formation.getAcceptors()));
             targets.add(addresses.resolveNode(chooseRandom(current.catalog().voters())));
             silentNodes.values().forEach(node -> targets.add(addresses.resolveNode(node)));
@@ -204,7 +227,6 @@ final class Discovery {
             long intervalMs = Math.min(MAX_PROBE_INTERVAL_MS, seedSilence.getElapsedMs() / 2);
             nextProbeMs =
                     uptime.getElapsedMs() + intervalMs / 2 + loop.getRandom().nextLong(intervalMs);
-            List<NodeInfo> seeds = agent.getConfig().seeds();
             callNode(seeds.get(Math.floorMod(self.info().id() + probeCount++, seeds.size())), List.of());
         }
     }
@@ -228,7 +250,7 @@ final class Discovery {
                     isDelayed = true;
                     loop.schedule(discovered.delayMs(), TimeUnit.MILLISECONDS, () -> resumeSearch(node));
                 }
-                discovered.addresses().forEach(agent.getAddresses()::offerAddress);
+                discovered.addresses().forEach(addresses::offerAddress);
             }
             onDone.run();
         });
@@ -268,7 +290,7 @@ final class Discovery {
             file.writeValue(reported);
             if (current == null) {
                 formation.stop();
-                agent.onClusterFound(reported);
+                onClusterFound.accept(reported);
             }
         }
     }

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.placement;
 
 import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -6,6 +6,8 @@ import io.postrider.protocol.cluster.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.support.Stopwatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * <p>A voter is removed only after its successor has caught up and votes, even if it is silent. It may return, and the
  * leader cannot know that the others will survive the change. Every membership thus tolerates the loss of one machine.
  */
-final class MembershipReconciler {
-    static final int SILENCE_TIMEOUT_MS = 2000;
+public final class MembershipReconciler {
+    public static final int SILENCE_TIMEOUT_MS = 2000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipReconciler.class);
     private static final int LEARNER_TIMEOUT_MS = 10_000;
@@ -29,7 +31,7 @@ final class MembershipReconciler {
     /** Machines that are started together come up at different times, so a new process waits this many repair delays. */
     private static final int START_UP_DELAY_COUNT = 6;
 
-    private final NodeLoop loop;
+    private final LoopContext loop;
     private final NodeConfig config;
     private final Replica replica;
     private final LeadershipTransfer transfer;
@@ -49,15 +51,15 @@ final class MembershipReconciler {
         LOST
     }
 
-    MembershipReconciler(NodeLoop loop, Replica replica, LeadershipTransfer transfer) {
+    public MembershipReconciler(LoopContext loop, Replica replica, LeadershipTransfer transfer) {
         this.loop = loop;
         this.replica = replica;
-        config = loop.getAgent().getConfig();
+        config = loop.getConfig();
         this.transfer = transfer;
         lastSearchAge = new Stopwatch(loop.getRouter().getLoop());
     }
 
-    static List<NodeInfo> listSilentNodes(ReplicaStatus status) {
+    public static List<NodeInfo> listSilentNodes(ReplicaStatus status) {
         return listSilentNodes(status, SILENCE_TIMEOUT_MS);
     }
 
@@ -68,12 +70,12 @@ final class MembershipReconciler {
                 .toList();
     }
 
-    void stop() {
+    public void stop() {
         isStopped = true;
         transfer.stop();
     }
 
-    List<Long> listAwaitedIds(ShardPlan plan) {
+    public List<Long> listAwaitedIds(ShardPlan plan) {
         Membership membership = replica.getMembership();
         List<Long> nodeIds = new ArrayList<>(NodeInfo.listIds(plan.desired()));
         nodeIds.removeAll(NodeInfo.listIds(membership.voters()));
@@ -89,7 +91,7 @@ final class MembershipReconciler {
     }
 
     /** Starts at most one step. The replica refuses it while an earlier one is in progress. */
-    void reconcileShard(ShardPlan plan) {
+    public void reconcileShard(ShardPlan plan) {
         if (loop.isStopping()) {
             return;
         }
@@ -170,7 +172,7 @@ final class MembershipReconciler {
         }
         isSearching = true;
         CandidateSearch search = new CandidateSearch(
-                loop.getAgent(),
+                config.node(),
                 loop.getRouter(),
                 plan,
                 node -> !isStopped && isImprovement(plan, replica.getStatus(), node));
@@ -203,7 +205,7 @@ final class MembershipReconciler {
     /** Returns the voter that {@code candidate} should replace, or null if there is none. */
     private @Nullable NodeInfo choosePredecessor(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
         List<NodeInfo> nodes = new ArrayList<>(replica.getMembership()
-                .mapNodes(loop.getAgent().getAddresses()::resolveNode)
+                .mapNodes(loop.getAddresses()::resolveNode)
                 .voters());
         nodes.add(candidate);
         NodeInfo surplus = chooseSurplus(plan, status, nodes, candidate);

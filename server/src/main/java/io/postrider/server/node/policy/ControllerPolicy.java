@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.policy;
 
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.policy.PolicyService;
@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the cluster's, the site's and the mailbox's controller for each check of one shard. */
-record ControllerPolicy(ControllerCache cache, ControllerQuorum quorum, EventLoop loop, ControllerEvaluator evaluator)
+public record ControllerPolicy(
+        ControllerCache cache, ControllerQuorum quorum, EventLoop loop, ControllerEvaluator evaluator)
         implements PolicyService {
     @Override
     public void check(List<Check> checks, Consumer<List<@Nullable String>> callback) {

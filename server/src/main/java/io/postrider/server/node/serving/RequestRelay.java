@@ -1,9 +1,10 @@
-package io.postrider.server.node;
+package io.postrider.server.node.serving;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Request;
@@ -13,6 +14,7 @@ import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.server.node.discovery.AddressBook;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,14 +24,15 @@ import org.jspecify.annotations.Nullable;
  * Passes requests to a node that their caller cannot reach, and the responses back. It keeps no state per call: the
  * caller retransmits, and the destination checks the caller's role.
  */
-final class RequestRelay {
-    private final NodeLoop loop;
+public final class RequestRelay {
+    private final Router router;
+    private final AddressBook addresses;
     private final Network network;
     private final Map<Peer, Long> idsByCaller = new HashMap<>();
     private final Map<Long, Peer> callersById = new HashMap<>();
 
     /** The caller behind {@code relay}, as the destination sees it. */
-    record RelayedResponder(Peer relay, long callerId, long callId) implements Consumer<Response> {
+    public record RelayedResponder(Peer relay, long callerId, long callId) implements Consumer<Response> {
         @Override
         public void accept(Response response) {
             Slice frame = ResponseFrame.CODEC.encode(new ResponseFrame(callId, response));
@@ -37,28 +40,29 @@ final class RequestRelay {
         }
     }
 
-    RequestRelay(NodeLoop loop, Network network) {
-        this.loop = loop;
+    public RequestRelay(Router router, AddressBook addresses, Network network) {
+        this.router = router;
+        this.addresses = addresses;
         this.network = network;
         network.addDisconnectListener(peer -> callersById.remove(idsByCaller.remove(peer)));
     }
 
-    void forwardRequest(Peer caller, int shardId, ClusterRequest.Relay request) {
+    public void forwardRequest(Peer caller, int shardId, ClusterRequest.Relay request) {
         NodeInfo destination = findNode(request.nodeId());
         if (destination == null) {
-            loop.getRouter().getTargets().runWithRecentTopology(() -> {});
+            router.getTargets().runWithRecentTopology(() -> {});
             return;
         }
         // A random id keeps a late response to an earlier process from reaching another caller.
         long callerId = idsByCaller.computeIfAbsent(
-                caller, _ -> loop.getRouter().getLoop().getRandom().nextLong());
+                caller, _ -> router.getLoop().getRandom().nextLong());
         callersById.put(callerId, caller);
         sendRequest(
                 network.getPeer(destination, shardId),
                 new ClusterRequest.RelayedRequest(callerId, caller.getPrincipal(), request.frame()));
     }
 
-    void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {
+    public void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {
         Peer caller = callersById.get(response.callerId());
         if (caller != null) {
             Response relayed = new ClusterResponse.Relayed(sender.getNodeId(), response.frame());
@@ -67,8 +71,8 @@ final class RequestRelay {
     }
 
     private @Nullable NodeInfo findNode(long nodeId) {
-        NodeInfo peer = loop.getAgent().getAddresses().findNode(nodeId);
-        Topology.NodeEntry entry = loop.getAgent().getTopology().getSnapshot().getNode(nodeId);
+        NodeInfo peer = addresses.findNode(nodeId);
+        Topology.NodeEntry entry = router.getTopology().getSnapshot().getNode(nodeId);
         return peer != null || entry == null ? peer : entry.info();
     }
 

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.config;
 
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.log.ShardService;
@@ -8,12 +8,12 @@ import io.postrider.core.shard.DataShard;
 public interface ServiceFactory {
     ServiceFactory DEFAULT = new ServiceFactory() {};
 
-    default ShardService createDataShard(ShardContext context) {
+    public default ShardService createDataShard(ShardContext context) {
         return new DataShard(context);
     }
 
     /** Applied to every replica, including those of the catalog and the directory. */
-    default ShardService decorateService(int shardId, ShardService service) {
+    public default ShardService decorateService(int shardId, ShardService service) {
         return service;
     }
 }

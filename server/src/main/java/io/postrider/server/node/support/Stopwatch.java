@@ -1,23 +1,23 @@
-package io.postrider.server.node;
+package io.postrider.server.node.support;
 
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
 /** Measures monotonic time on an event loop. */
-final class Stopwatch {
+public final class Stopwatch {
     private final EventLoop loop;
     private long startedAtNs;
 
-    Stopwatch(EventLoop loop) {
+    public Stopwatch(EventLoop loop) {
         this.loop = loop;
         startedAtNs = loop.getNanoTime();
     }
 
-    void restart() {
+    public void restart() {
         startedAtNs = loop.getNanoTime();
     }
 
-    long getElapsedMs() {
+    public long getElapsedMs() {
         return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs);
     }
 }

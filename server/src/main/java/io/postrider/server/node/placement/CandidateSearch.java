@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.placement;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardPlan;
@@ -18,32 +18,32 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a reachable node for a replica, by pinging candidates one at a time in the order of preference. */
-final class CandidateSearch {
+public final class CandidateSearch {
     private static final int PROBE_TIMEOUT_MS = 2000;
     private static final int NEAREST_CANDIDATE_COUNT = 6;
     private static final int RANDOM_CANDIDATE_COUNT = 3;
 
-    private final NodeAgent agent;
+    private final NodeInfo self;
     private final Router router;
     private final ShardPlan plan;
     private final Predicate<NodeInfo> isUseful;
     /** Includes the addresses, because a plan may have an older one than the topology. */
     private final Set<NodeInfo> probedNodes = new HashSet<>();
 
-    CandidateSearch(NodeAgent agent, Router router, ShardPlan plan, Predicate<NodeInfo> isUseful) {
-        this.agent = agent;
+    public CandidateSearch(NodeInfo self, Router router, ShardPlan plan, Predicate<NodeInfo> isUseful) {
+        this.self = self;
         this.router = router;
         this.plan = plan;
         this.isUseful = isUseful;
     }
 
     /** Reports, possibly inside the call, the first of {@code candidates} that answers, or null. */
-    void findNode(List<NodeInfo> candidates, Consumer<@Nullable NodeInfo> callback) {
+    public void findNode(List<NodeInfo> candidates, Consumer<@Nullable NodeInfo> callback) {
         probeNext(candidates.iterator(), callback, () -> callback.accept(null));
     }
 
     /** Continues with the plan's spares, and then with a sample of the topology. */
-    void findAnyNode(List<NodeInfo> preferred, Consumer<@Nullable NodeInfo> callback) {
+    public void findAnyNode(List<NodeInfo> preferred, Consumer<@Nullable NodeInfo> callback) {
         List<NodeInfo> candidates = new ArrayList<>(preferred);
         candidates.addAll(plan.spares());
         probeNext(
@@ -70,7 +70,6 @@ final class CandidateSearch {
     }
 
     private List<NodeInfo> sampleTopology() {
-        NodeInfo self = agent.getConfig().node();
         List<NodeInfo> nodes = new ArrayList<>();
         for (Topology.NodeEntry entry : router.getTopology().getSnapshot().getNodes()) {
             if (entry.state() == Topology.NodeState.ACTIVE && !probedNodes.contains(entry.info())) {

@@ -1,4 +1,4 @@
-package io.postrider.server.node;
+package io.postrider.server.node.policy;
 
 import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.cluster.Membership;
@@ -9,6 +9,7 @@ import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.replication.api.Replica;
+import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A change of controllers completes only when every such majority includes a node that has saved it. The read thus
  * finds each completed change, and needs only the nodes that the shard needs anyway. See journal/controllers.md.
  */
-final class ControllerQuorum {
+public final class ControllerQuorum {
     private static final int CALL_TIMEOUT_MS = 3000;
     private static final int RETRY_DELAY_MS = 200;
 
-    private final NodeAgent agent;
+    private final long ownNodeId;
+    private final ControllerCache cache;
+    private final AddressBook addresses;
     private final Router router;
     private final Replica replica;
 
@@ -32,8 +35,11 @@ final class ControllerQuorum {
     private boolean isReading;
     private boolean hasRead;
 
-    ControllerQuorum(NodeAgent agent, Router router, Replica replica) {
-        this.agent = agent;
+    public ControllerQuorum(
+            long ownNodeId, ControllerCache cache, AddressBook addresses, Router router, Replica replica) {
+        this.ownNodeId = ownNodeId;
+        this.cache = cache;
+        this.addresses = addresses;
         this.router = router;
         this.replica = replica;
     }
@@ -45,7 +51,7 @@ final class ControllerQuorum {
     }
 
     /** Keeps a replica that was added without the catalog from weakening its shard's majorities. */
-    void ensureFirstRead() {
+    public void ensureFirstRead() {
         if (!hasRead
                 && !isReading
                 && replica.getShardId() != ShardIds.CATALOG
@@ -62,14 +68,13 @@ final class ControllerQuorum {
         List<NodeInfo> voters = replica.getMembership().voters();
         Round round = new Round(queuedCallbacks, voters.size());
         queuedCallbacks = new ArrayList<>();
-        ClusterRequest request =
-                new ClusterRequest.GetControllers(agent.getControllers().getVersion());
+        ClusterRequest request = new ClusterRequest.GetControllers(cache.getVersion());
         for (NodeInfo voter : voters) {
             if (isSelf(voter)) {
                 round.answerCount++;
             } else {
                 router.callNode(
-                        agent.getAddresses().resolveNode(voter),
+                        addresses.resolveNode(voter),
                         replica.getShardId(),
                         request,
                         CALL_TIMEOUT_MS,
@@ -85,7 +90,7 @@ final class ControllerQuorum {
     }
 
     private boolean isSelf(@Nullable NodeInfo node) {
-        return node != null && node.id() == agent.getConfig().node().id();
+        return node != null && node.id() == ownNodeId;
     }
 
     private final class Round {
@@ -104,7 +109,7 @@ final class ControllerQuorum {
         void onResponse(Response response) {
             ControllerSet newer = response instanceof ClusterResponse.ControllerLease copy ? copy.controllers() : null;
             if (newer != null) {
-                agent.getControllers().offerCopy(newer, router.getLoop(), this::countAnswer);
+                cache.offerCopy(newer, router.getLoop(), this::countAnswer);
             } else if (!(response instanceof ClusterResponse.ControllerLease)) {
                 failureCount++;
                 checkQuorum();

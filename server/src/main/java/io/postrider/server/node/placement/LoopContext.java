@@ -1,0 +1,25 @@
+package io.postrider.server.node.placement;
+
+import io.postrider.protocol.routing.Router;
+import io.postrider.replication.host.ReplicaHost;
+import io.postrider.server.node.config.NodeConfig;
+import io.postrider.server.node.discovery.AddressBook;
+import io.postrider.server.node.discovery.CatalogClient;
+
+/** What the supervision of a replica needs from the event loop that hosts it. */
+public interface LoopContext {
+    NodeConfig getConfig();
+
+    Router getRouter();
+
+    AddressBook getAddresses();
+
+    CatalogClient getCatalog();
+
+    ReplicaHost getHost();
+
+    long getUptimeMs();
+
+    /** Returns whether the node is handing over its leaderships before it exits. */
+    boolean isStopping();
+}
