@@ -1,6 +1,6 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.MalformedDataException;

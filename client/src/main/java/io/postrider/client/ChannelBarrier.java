@@ -1,6 +1,6 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;

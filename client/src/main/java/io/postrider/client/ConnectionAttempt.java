@@ -1,7 +1,7 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Call;
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.Call;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;

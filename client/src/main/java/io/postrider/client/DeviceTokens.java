@@ -1,13 +1,13 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Arguments;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.calls.Arguments;
+import io.postrider.protocol.calls.Call;
+import io.postrider.protocol.calls.CallRunner;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.CallRunner;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;

@@ -1,8 +1,10 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.access.TopologyPoller;
+import io.postrider.protocol.calls.Arguments;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
@@ -11,8 +13,6 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.routing.Router;
-import io.postrider.protocol.routing.TopologyPoller;
 import io.postrider.protocol.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.FileErrors;
@@ -167,7 +167,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
             }
             services.openSenders().checkCapacity();
             call.setStep(SenderSession.open(
-                    router,
+                    router.getSendContext(),
                     name,
                     options.site(),
                     session -> {

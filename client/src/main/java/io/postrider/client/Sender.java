@@ -1,7 +1,7 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Arguments;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.calls.Arguments;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.Slice;

@@ -1,6 +1,6 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.client.CallOptions;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.CallRunner;
+import io.postrider.protocol.calls.CallRunner;
 import io.postrider.protocol.model.Limits;
 import java.util.function.BooleanSupplier;
 

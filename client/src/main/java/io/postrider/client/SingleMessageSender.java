@@ -1,11 +1,11 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.routing.PendingItem;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.sending.ChannelRelease;
 import io.postrider.protocol.sending.SendChannel;
@@ -126,7 +126,7 @@ final class SingleMessageSender {
         private long acknowledgedSequence;
 
         Stream(String mailbox) {
-            channel = SenderSession.createUnnamed(router, "").openChannel(mailbox, this);
+            channel = SenderSession.createUnnamed(router.getSendContext(), "").openChannel(mailbox, this);
         }
 
         void addMessage(PendingMessage message) {

@@ -1,10 +1,10 @@
 package io.postrider.transport;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.postrider.bench.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.bench.load.Report;
-import io.postrider.protocol.model.StageLatency;
+import io.postrider.protocol.cluster.StageLatency;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,7 @@
 package io.postrider.cli.cluster;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.topology.FailureDomain;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;

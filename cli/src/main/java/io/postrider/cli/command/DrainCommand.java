@@ -2,8 +2,8 @@ package io.postrider.cli.command;
 
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.ProgressBar;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.model.Target;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

@@ -1,6 +1,6 @@
 package io.postrider.cli.command;
 
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,7 @@ package io.postrider.cli.command;
 
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.MailboxLog;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.LogLine;

@@ -6,7 +6,7 @@ import io.postrider.cli.io.Output;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.MachineStatus;
 import io.postrider.protocol.cluster.NodeStatus;
-import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;

@@ -1,7 +1,7 @@
 package io.postrider.cli.command;
 
 import io.postrider.cli.io.Output;
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;

@@ -2,8 +2,8 @@ package io.postrider.cli.console;
 
 import io.postrider.cli.io.Output;
 import io.postrider.cli.runtime.ControlRuntime;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.PostriderException;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -7,7 +7,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.policy.RequestValidator;
-import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.NodeInfo;

@@ -1,8 +1,8 @@
 package io.postrider.cli.runtime;
 
 import io.postrider.cli.io.ProgressBar;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.Selector;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.postrider.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.cli.Main;
-import io.postrider.protocol.cluster.FailureDomain;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.transport.ClusterFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,13 +1,13 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.Assignment;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.Assignment;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;

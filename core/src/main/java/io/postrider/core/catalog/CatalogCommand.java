@@ -1,10 +1,10 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Topology;
 import java.util.List;
 
 /** A log entry of the catalog. */

@@ -1,13 +1,13 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology.NodeEntry;
-import io.postrider.protocol.cluster.Topology.NodeState;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology.NodeEntry;
+import io.postrider.protocol.topology.Topology.NodeState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.Assignment;
-import io.postrider.protocol.cluster.Membership;
-import io.postrider.protocol.cluster.ShardPlan;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.ShardPlan;
+import io.postrider.protocol.topology.Topology;
 import java.util.List;
 
 /** Builds what nodes and clients receive from the catalog. */

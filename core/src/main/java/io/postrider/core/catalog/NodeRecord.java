@@ -1,8 +1,8 @@
 package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.topology.Topology;
 
 /**
  * A node in the catalog.

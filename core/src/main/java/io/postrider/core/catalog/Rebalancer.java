@@ -1,16 +1,16 @@
 package io.postrider.core.catalog;
 
 import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.admin.ClusterAdmin;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.client.MailboxMove;
-import io.postrider.protocol.cluster.ClusterAdmin;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;

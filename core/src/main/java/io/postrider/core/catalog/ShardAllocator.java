@@ -2,9 +2,9 @@ package io.postrider.core.catalog;
 
 import io.postrider.core.catalog.ShardRecord.Goal;
 import io.postrider.core.catalog.ShardRecord.Members;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.Topology;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

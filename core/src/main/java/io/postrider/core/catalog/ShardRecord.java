@@ -1,8 +1,8 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.topology.Membership;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

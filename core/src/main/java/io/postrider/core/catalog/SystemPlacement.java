@@ -1,8 +1,8 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collections;
 import java.util.Comparator;

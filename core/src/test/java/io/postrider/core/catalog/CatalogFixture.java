@@ -1,11 +1,11 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,14 +3,14 @@ package io.postrider.core.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.log.StateMachine;
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.Topology;
-import io.postrider.protocol.cluster.Topology.NodeState;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.routing.TopologySnapshot;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Topology;
+import io.postrider.protocol.topology.Topology.NodeState;
+import io.postrider.protocol.topology.TopologySnapshot;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,10 +2,10 @@ package io.postrider.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.topology.FailureDomain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

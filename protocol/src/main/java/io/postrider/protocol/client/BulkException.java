@@ -17,7 +17,7 @@ public final class BulkException extends PostriderException {
     private final transient Map<String, PostriderException> failed;
     private final transient Map<String, PostriderException> unknown;
 
-    BulkException(
+    public BulkException(
             ErrorCode code,
             String message,
             Map<String, ?> partialResults,

@@ -1,5 +1,7 @@
 package io.postrider.protocol.client;
 
+import io.postrider.protocol.model.ErrorCode;
+
 /**
  * Options that every call accepts.
  *
@@ -15,7 +17,10 @@ public record CallOptions(long timeoutMs, boolean allowEmpty, ProgressListener p
     }
 
     public CallOptions {
-        Arguments.checkMinimum("timeoutMs", timeoutMs, 1);
+        if (timeoutMs < 1) {
+            throw new PostriderException(
+                    ErrorCode.INVALID_ARGUMENT, "timeoutMs is " + timeoutMs + "; the minimum is 1");
+        }
     }
 
     public CallOptions withTimeoutMs(long newTimeoutMs) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param unhandledCount the messages that a forced detach left unhandled
  */
 public record DetachedGroup(@Nullable EncodedValue briefcase, long unhandledCount) {
-    static DetachedGroup of(OperationResult.Detached detached) {
+    public static DetachedGroup of(OperationResult.Detached detached) {
         BriefcaseChange briefcase = detached.briefcase();
         return new DetachedGroup(
                 briefcase == null ? null : EncodedValue.ofBriefcase(briefcase), detached.unhandledCount());

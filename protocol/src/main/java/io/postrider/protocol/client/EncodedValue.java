@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A message body or briefcase in the encoding of {@link Values}. */
 public record EncodedValue(Slice bytes) {
-    static EncodedValue ofBriefcase(BriefcaseChange briefcase) {
+    public static EncodedValue ofBriefcase(BriefcaseChange briefcase) {
         return new EncodedValue(Slice.of(Values.encodeBriefcase(briefcase)));
     }
 

@@ -16,7 +16,7 @@ public record MailboxDeadLetter(
         long mailboxId,
         boolean inDoubt)
         implements DeadLetterReference {
-    static MailboxDeadLetter of(String mailbox, long mailboxId, DeadLetter letter) {
+    public static MailboxDeadLetter of(String mailbox, long mailboxId, DeadLetter letter) {
         byte[] record = letter.record();
         Message message =
                 record == null ? null : Message.readRecord(letter.error().offset(), new ByteReader(record));

@@ -1,6 +1,5 @@
 package io.postrider.protocol.cluster;
 
-import io.postrider.protocol.model.ShardReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,7 +22,7 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<DegradedShard> degradedShards,
         List<ShardReport> reports) {
-    static final int MAX_REASONS_PER_KIND = 10;
+    public static final int MAX_REASONS_PER_KIND = 10;
     private static final int MAX_RANKED_MAILBOXES = 10;
 
     public boolean isHealthy() {

@@ -1,6 +1,5 @@
 package io.postrider.protocol.cluster;
 
-import io.postrider.protocol.model.ShardReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public record NodeReport(
         public static final ClockOffset ZERO = new ClockOffset(0, 0);
     }
 
-    NodeReport addClockOffset(ClockOffset added) {
+    public NodeReport addClockOffset(ClockOffset added) {
         return new NodeReport(
                 nodeId,
                 process,

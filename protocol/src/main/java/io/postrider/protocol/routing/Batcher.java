@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Items with equal keys share a lane, which bounds its unanswered requests and items. Further items wait in the lane
  * and leave in larger batches. Lanes do not delay each other.
  */
-abstract class Batcher<K, T> {
+public abstract class Batcher<K, T> {
     private static final int MAX_BATCH_ITEMS = 1000;
     private static final int MAX_ITEMS_IN_FLIGHT = 4 * MAX_BATCH_ITEMS;
     private static final int DEFAULT_MAX_REQUESTS_IN_FLIGHT = 16;
@@ -30,7 +30,7 @@ abstract class Batcher<K, T> {
     private final Map<K, Lane> lanes = new LinkedHashMap<>();
 
     /** Retries a request until it is answered or cancelled. */
-    interface RequestSender {
+    public interface RequestSender {
         Cancellable sendRequest(int shardId, Request request, Consumer<Response> callback);
     }
 

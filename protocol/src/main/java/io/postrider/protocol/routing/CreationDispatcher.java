@@ -12,6 +12,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class CreationDispatcher {
     /** Shared by consecutive creations with equal code, so that their request encodes it once. */
     private Operation lastVerification = new Operation.VerifyCreation(List.of(), null);
 
-    CreationDispatcher(EventLoop loop, ShardCaller shards, OperationDispatcher operations) {
+    public CreationDispatcher(EventLoop loop, ShardCaller shards, OperationDispatcher operations) {
         this.loop = loop;
         this.operations = operations;
         locator = operations.getLocator();

@@ -1,11 +1,14 @@
 package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.Topology;
+import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.protocol.topology.TopologySource;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +21,7 @@ import java.util.function.Consumer;
  * DirectoryRelay} at the leader of a data shard, so that most nodes never connect to the directory. See
  * journal/directory-relays.md.
  */
-final class DirectoryCaller {
+public final class DirectoryCaller {
     private static final int MAX_DIRECT_NODE_COUNT = 64;
     private static final int SHARDS_PER_RELAY = 32;
     private static final int NO_RELAY = -1;
@@ -36,7 +39,7 @@ final class DirectoryCaller {
     private int relayShardId = NO_RELAY;
     private long bypassEndNs;
 
-    DirectoryCaller(EventLoop loop, ShardCaller shards, TopologySource topology, NodeInfo self) {
+    public DirectoryCaller(EventLoop loop, ShardCaller shards, TopologySource topology, NodeInfo self) {
         this.loop = loop;
         this.shards = shards;
         this.topology = topology;
@@ -48,7 +51,7 @@ final class DirectoryCaller {
     }
 
     /** Retries until {@code directoryShardId} has answered with anything but {@code UNAVAILABLE}. */
-    Cancellable callDirectory(int directoryShardId, Request request, Consumer<Response> callback) {
+    public Cancellable callDirectory(int directoryShardId, Request request, Consumer<Response> callback) {
         TopologySnapshot snapshot = topology.getSnapshot();
         if (snapshot.getVersion() != topologyVersion) {
             topologyVersion = snapshot.getVersion();

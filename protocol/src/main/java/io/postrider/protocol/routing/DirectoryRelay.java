@@ -44,7 +44,7 @@ public final class DirectoryRelay {
         }
     }
 
-    DirectoryRelay(EventLoop loop, ShardCaller shards) {
+    public DirectoryRelay(EventLoop loop, ShardCaller shards) {
         batcher = new RequestBatcher(loop, shards);
     }
 

@@ -1,13 +1,15 @@
 package io.postrider.protocol.routing;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology;
+import io.postrider.protocol.topology.TopologySource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

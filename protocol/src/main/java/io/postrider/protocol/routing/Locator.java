@@ -21,7 +21,7 @@ public final class Locator {
     private final LinkedHashMap<String, MailboxLocation> cache = new LinkedHashMap<>(16, 0.75f, true);
     private final LookupBatcher lookups;
 
-    Locator(EventLoop loop, Batcher.RequestSender directory, int cacheCapacity) {
+    public Locator(EventLoop loop, Batcher.RequestSender directory, int cacheCapacity) {
         this.loop = loop;
         this.cacheCapacity = cacheCapacity;
         lookups = new LookupBatcher(directory);
@@ -37,7 +37,7 @@ public final class Locator {
     }
 
     @Nullable
-    MailboxLocation getCachedLocation(String name) {
+    public MailboxLocation getCachedLocation(String name) {
         return cache.get(name);
     }
 

@@ -3,6 +3,7 @@ package io.postrider.protocol.routing;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -26,7 +26,7 @@ public final class OperationDispatcher {
     private final OperationBatcher batcher;
     private final ShardCaller shards;
 
-    OperationDispatcher(EventLoop loop, ShardCaller shards, Locator locator) {
+    public OperationDispatcher(EventLoop loop, ShardCaller shards, Locator locator) {
         this.locator = locator;
         this.shards = shards;
         batcher = new OperationBatcher(loop, shards);

@@ -2,13 +2,15 @@ package io.postrider.protocol.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.Topology;
+import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.protocol.topology.TopologySource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches the topology from any node: the last one that answered, then the seeds and known nodes in random order. A busy
  * node redirects to mirrors.
  */
-final class RemoteTopologySource implements TopologySource {
+public final class RemoteTopologySource implements TopologySource {
     private static final int HEDGE_DELAY_MS = 300;
     private static final int CALL_TIMEOUT_MS = 5000;
     private static final int MAX_CANDIDATES = 8;
@@ -32,7 +34,7 @@ final class RemoteTopologySource implements TopologySource {
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private boolean fetching;
 
-    RemoteTopologySource(EventLoop loop, RpcCaller caller, List<NodeInfo> seeds) {
+    public RemoteTopologySource(EventLoop loop, RpcCaller caller, List<NodeInfo> seeds) {
         if (seeds.isEmpty()) {
             throw new IllegalArgumentException("seeds is empty");
         }

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /** Matches responses to requests. */
-final class RpcCaller {
+public final class RpcCaller {
     private static final int MIN_RETRANSMIT_INTERVAL_MS = 1000;
     private static final int MAX_RECENT_NODES = 8;
 
@@ -34,7 +34,7 @@ final class RpcCaller {
     private final LinkedHashSet<NodeInfo> recentNodes = new LinkedHashSet<>();
     private long nextCallId;
 
-    RpcCaller(EventLoop loop, Network network) {
+    public RpcCaller(EventLoop loop, Network network) {
         this.loop = loop;
         this.network = network;
         // A late response to an earlier process at the same address must not match a call of this one.
@@ -61,11 +61,12 @@ final class RpcCaller {
     }
 
     /** Returns the nodes that were addressed last. Redirects may have named them before any topology did. */
-    Set<NodeInfo> getRecentNodes() {
+    public Set<NodeInfo> getRecentNodes() {
         return recentNodes;
     }
 
-    Cancellable callNode(NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
+    public Cancellable callNode(
+            NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
         NodeCall call = new NodeCall(node, shardId, request, timeoutMs, callback);
         nodeCalls.add(call);
         call.transmitRequest(timeoutMs);

@@ -1,15 +1,17 @@
 package io.postrider.protocol.routing;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.TopologySource;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,7 +29,7 @@ public final class ShardCaller {
     private final Int2ObjectOpenHashMap<ShardRoute> routes = new Int2ObjectOpenHashMap<>();
     private IntConsumer outageListener = _ -> {};
 
-    ShardCaller(EventLoop loop, Network network, RpcCaller caller, TopologySource topology) {
+    public ShardCaller(EventLoop loop, Network network, RpcCaller caller, TopologySource topology) {
         this.loop = loop;
         this.caller = caller;
         this.topology = topology;
@@ -57,7 +59,7 @@ public final class ShardCaller {
         return new RetriedCall(shardId, request, retryCondition, callback);
     }
 
-    Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
+    public Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
         return callWithRetry(shardId, request, failure -> failure.code() == ErrorCode.UNAVAILABLE, callback);
     }
 
@@ -66,12 +68,12 @@ public final class ShardCaller {
         outageListener = outageListener.andThen(listener);
     }
 
-    void learnMembership(Membership membership) {
+    public void learnMembership(Membership membership) {
         getRoute(membership.shardId()).getTracker().learnMembership(membership);
     }
 
     @Nullable
-    NodeInfo getConfirmedLeader(int shardId, long maxAgeMs) {
+    public NodeInfo getConfirmedLeader(int shardId, long maxAgeMs) {
         ShardRoute route = routes.get(shardId);
         return route == null ? null : route.getTracker().getConfirmedLeader(maxAgeMs);
     }

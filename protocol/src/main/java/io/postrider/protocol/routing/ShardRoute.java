@@ -7,6 +7,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.TopologySource;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

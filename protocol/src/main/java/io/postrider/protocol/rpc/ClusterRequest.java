@@ -1,18 +1,18 @@
 package io.postrider.protocol.rpc;
 
-import io.postrider.protocol.cluster.Assignment;
-import io.postrider.protocol.cluster.ClusterContact;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

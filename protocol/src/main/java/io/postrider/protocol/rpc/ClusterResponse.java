@@ -1,16 +1,16 @@
 package io.postrider.protocol.rpc;
 
-import io.postrider.protocol.cluster.Assignment;
-import io.postrider.protocol.cluster.ClusterContact;
-import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
-import io.postrider.protocol.cluster.ShardPlan;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.ControllerSet;
+import io.postrider.protocol.topology.ShardPlan;
+import io.postrider.protocol.topology.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MoveGain;
-import io.postrider.protocol.model.ShardReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

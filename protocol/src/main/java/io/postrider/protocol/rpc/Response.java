@@ -1,7 +1,7 @@
 package io.postrider.protocol.rpc;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.topology.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. Any request may be answered with a {@link Failure} or {@link NotLeader}. */

@@ -5,7 +5,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -38,25 +37,22 @@ public final class SenderSession {
     }
 
     /** Creates an unnamed sender, which needs no request. */
-    public static SenderSession createUnnamed(Router router, String site) {
-        long generation = router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+    public static SenderSession createUnnamed(SendContext context, String site) {
+        long generation = context.loop.getRandom().nextLong(1, Long.MAX_VALUE);
         String name = "sender-" + HexFormat.of().toHexDigits(generation);
-        return new SenderSession(
-                router.getSendContext(), new SenderIdentity(SenderIdentity.Kind.UNNAMED, name, generation, site));
+        return new SenderSession(context, new SenderIdentity(SenderIdentity.Kind.UNNAMED, name, generation, site));
     }
 
     /** Opens a sender, retrying until the directory has allocated the generation of a named one. */
     public static Cancellable open(
-            Router router,
+            SendContext context,
             @Nullable String name,
             String site,
             Consumer<SenderSession> callback,
             Consumer<Failure> onRefused) {
         if (name == null) {
-            return router.getLoop()
-                    .schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(createUnnamed(router, site)));
+            return context.loop.schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(createUnnamed(context, site)));
         }
-        SendContext context = router.getSendContext();
         Request request = new DirectoryRequest.AllocateGeneration();
         return context.shards.callWithRetry(
                 ShardIds.getDirectoryShard(name),

@@ -1,10 +1,9 @@
 package io.postrider.protocol.routing;
 
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -18,6 +17,8 @@ import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -216,13 +216,13 @@ class SendChannelTest {
     }
 
     private SenderSession createSession() {
-        return SenderSession.createUnnamed(cluster.router, "");
+        return SenderSession.createUnnamed(cluster.router.getSendContext(), "");
     }
 
     private SenderSession openSession(String name) {
         CompletableFuture<SenderSession> session = new CompletableFuture<>();
         SenderSession.open(
-                cluster.router,
+                cluster.router.getSendContext(),
                 name,
                 "",
                 session::complete,

@@ -1,9 +1,9 @@
 package io.postrider.replication.api;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.replication.disk.Disk;
 import java.util.concurrent.Executor;
 

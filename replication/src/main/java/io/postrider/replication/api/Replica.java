@@ -1,8 +1,8 @@
 package io.postrider.replication.api;
 
 import io.postrider.core.log.ReplicatedLog;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.topology.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**

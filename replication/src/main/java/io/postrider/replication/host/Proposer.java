@@ -1,8 +1,8 @@
 package io.postrider.replication.host;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.raft.FollowerHealth;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.RaftCore;

@@ -1,7 +1,7 @@
 package io.postrider.replication.host;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.Incarnations;

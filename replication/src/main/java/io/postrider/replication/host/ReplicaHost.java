@@ -1,11 +1,11 @@
 package io.postrider.replication.host;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;

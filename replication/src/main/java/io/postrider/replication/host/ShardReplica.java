@@ -1,9 +1,9 @@
 package io.postrider.replication.host;
 
 import io.postrider.core.log.StateMachine;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;

@@ -1,8 +1,8 @@
 package io.postrider.replication.raft;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.wire.Message;
 import java.util.HashSet;

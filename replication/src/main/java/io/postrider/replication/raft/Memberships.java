@@ -1,8 +1,8 @@
 package io.postrider.replication.raft;
 
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

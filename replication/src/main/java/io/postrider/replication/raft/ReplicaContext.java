@@ -1,9 +1,9 @@
 package io.postrider.replication.raft;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.replication.store.Incarnations;

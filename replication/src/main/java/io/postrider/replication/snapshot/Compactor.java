@@ -1,7 +1,7 @@
 package io.postrider.replication.snapshot;
 
 import io.postrider.core.log.StateMachine;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.store.SnapshotInfo;

@@ -1,7 +1,7 @@
 package io.postrider.replication.store;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.topology.Membership;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;

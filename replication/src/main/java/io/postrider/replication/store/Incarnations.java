@@ -1,7 +1,7 @@
 package io.postrider.replication.store;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

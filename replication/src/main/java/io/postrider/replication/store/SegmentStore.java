@@ -1,7 +1,7 @@
 package io.postrider.replication.store;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.disk.DiskQueue;
 import java.io.IOException;

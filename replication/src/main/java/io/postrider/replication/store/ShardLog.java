@@ -1,6 +1,6 @@
 package io.postrider.replication.store;
 
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.topology.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,7 +1,7 @@
 package io.postrider.replication.store;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.topology.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

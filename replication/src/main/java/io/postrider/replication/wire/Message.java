@@ -1,8 +1,8 @@
 package io.postrider.replication.wire;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.SnapshotInfo;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.postrider.replication.store;
 
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.replication.disk.FileDisk;

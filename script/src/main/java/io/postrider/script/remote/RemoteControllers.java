@@ -5,7 +5,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;

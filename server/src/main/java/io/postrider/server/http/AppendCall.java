@@ -1,12 +1,12 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;

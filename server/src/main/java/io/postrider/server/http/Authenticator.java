@@ -1,6 +1,6 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.client.Arguments;
+import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;

@@ -1,15 +1,15 @@
 package io.postrider.server.http;
 
 import io.postrider.core.policy.RequestValidator;
-import io.postrider.protocol.client.Arguments;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.calls.Arguments;
+import io.postrider.protocol.calls.Call;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import java.util.concurrent.CompletableFuture;

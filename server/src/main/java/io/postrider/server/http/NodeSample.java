@@ -1,8 +1,8 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.cluster.Topology;
-import io.postrider.protocol.routing.Router;
-import io.postrider.protocol.routing.TopologyPoller;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.access.TopologyPoller;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.transport.Addresses;
 import java.util.ArrayList;
 import java.util.Collections;

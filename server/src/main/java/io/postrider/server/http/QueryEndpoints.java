@@ -1,6 +1,6 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;

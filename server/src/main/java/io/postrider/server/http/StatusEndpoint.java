@@ -1,12 +1,12 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ClusterClient;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.MachineStatus;
 import io.postrider.protocol.cluster.NodeStatus;
-import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.SiteTraffic;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.postrider.server.http;
 
 import io.postrider.protocol.cluster.ClusterStatus;
-import io.postrider.protocol.model.ShardReport;
-import io.postrider.protocol.model.StageLatency;
+import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.cluster.StageLatency;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

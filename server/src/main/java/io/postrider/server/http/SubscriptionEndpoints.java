@@ -2,8 +2,8 @@ package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
-import io.postrider.protocol.client.Arguments;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.calls.Arguments;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.codec.ByteReader;

@@ -1,8 +1,8 @@
 package io.postrider.server.local;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.JsonFiles;
 import java.io.IOException;

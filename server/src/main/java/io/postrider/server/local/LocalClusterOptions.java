@@ -1,7 +1,7 @@
 package io.postrider.server.local;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.server.process.MachineShare;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.postrider.server.node;
 
-import io.postrider.protocol.cluster.Assignment;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.server.node.agent.NodeAgent;
 import java.io.IOException;
 import java.util.ArrayList;

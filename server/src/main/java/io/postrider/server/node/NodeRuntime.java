@@ -1,11 +1,11 @@
 package io.postrider.server.node;
 
-import io.postrider.protocol.cluster.Assignment;
 import io.postrider.protocol.cluster.NodeReport;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;

@@ -1,11 +1,9 @@
 package io.postrider.server.node;
 
-import io.postrider.protocol.cluster.ClusterContact;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -21,6 +19,8 @@ import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.serving.RequestRelay;
 import java.util.Map;

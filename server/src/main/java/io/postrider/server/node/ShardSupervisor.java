@@ -1,18 +1,18 @@
 package io.postrider.server.node;
 
 import io.postrider.core.log.ShardService;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.ShardPlan;
-import io.postrider.protocol.routing.Backoff;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.server.node.agent.NodeAgent;

@@ -1,10 +1,10 @@
 package io.postrider.server.process;
 
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;

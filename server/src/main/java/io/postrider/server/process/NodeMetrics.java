@@ -2,8 +2,8 @@ package io.postrider.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.postrider.protocol.cluster.NodeReport;
-import io.postrider.protocol.model.ShardReport;
-import io.postrider.protocol.model.StageLatency;
+import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.cluster.StageLatency;
 import io.postrider.transport.Transport;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;

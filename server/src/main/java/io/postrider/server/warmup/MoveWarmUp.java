@@ -45,7 +45,7 @@ public final class MoveWarmUp implements ClusterAccess.ChannelListener {
         this.cluster = cluster;
         this.hopCount = hopCount;
         this.onFinished = onFinished;
-        sender = SenderSession.createUnnamed(cluster.router, "");
+        sender = SenderSession.createUnnamed(cluster.router.getSendContext(), "");
     }
 
     /** Runs on {@code loop}, and reports the result of the last move. */

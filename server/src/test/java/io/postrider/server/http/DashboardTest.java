@@ -18,7 +18,7 @@ import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.ProcessInfo;
-import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.cluster.ShardReport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.client.PostriderClient;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;

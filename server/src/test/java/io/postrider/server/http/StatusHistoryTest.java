@@ -3,8 +3,8 @@ package io.postrider.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.ClusterStatus;
-import io.postrider.protocol.model.ShardReport;
-import io.postrider.protocol.model.StageLatency;
+import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.cluster.StageLatency;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

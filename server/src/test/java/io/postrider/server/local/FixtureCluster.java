@@ -2,9 +2,9 @@ package io.postrider.server.local;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.cluster.ClusterStatus;
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeLauncher;
 import io.postrider.server.process.NodeMain;

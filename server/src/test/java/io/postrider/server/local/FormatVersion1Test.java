@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;

@@ -2,11 +2,11 @@ package io.postrider.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
 import java.util.List;

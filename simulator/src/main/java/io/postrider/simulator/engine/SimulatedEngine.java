@@ -4,7 +4,7 @@ import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
-import io.postrider.protocol.client.Call;
+import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;

@@ -1,11 +1,11 @@
 package io.postrider.simulator.harness;
 
-import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Endpoint;

@@ -27,7 +27,7 @@ public final class SenderHistory {
         this.name = name;
         openStartTime = history.scheduler.getNowNanos();
         SenderSession.open(
-                client.router(),
+                client.router().getSendContext(),
                 name,
                 "site-0",
                 opened -> {

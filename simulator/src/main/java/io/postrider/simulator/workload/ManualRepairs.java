@@ -1,11 +1,11 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.TopologySource;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.TopologySource;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ObservedReplica;

@@ -1,8 +1,8 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.BulkException;
-import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.client.ControllerScope;
 import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.Selector;

@@ -1,10 +1,10 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.core.heap.HeapBudget;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.simulator.environment.Scheduler;

@@ -2,7 +2,7 @@ package io.postrider.simulator.workload;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedCluster;

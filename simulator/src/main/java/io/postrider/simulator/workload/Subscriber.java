@@ -1,6 +1,6 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;

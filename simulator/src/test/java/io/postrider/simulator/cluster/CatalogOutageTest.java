@@ -3,8 +3,8 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.ShardIds;

@@ -2,7 +2,7 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
@@ -87,7 +87,7 @@ final class ClusterFixture {
     SimulatedClient getClient() {
         if (client == null) {
             client = cluster.addClient(Role.OPERATOR);
-            sender = SenderSession.createUnnamed(client.router(), "");
+            sender = SenderSession.createUnnamed(client.router().getSendContext(), "");
         }
         return client;
     }

@@ -3,7 +3,7 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.SuspendedGroup;
 import io.postrider.protocol.model.GroupSpec;

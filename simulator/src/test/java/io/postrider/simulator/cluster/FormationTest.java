@@ -2,14 +2,14 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.Selector;
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedMachine;

@@ -2,8 +2,8 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.MailboxMove;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
@@ -107,7 +107,7 @@ class RebalancingTest {
 
     private void sendMessages(String name, int siteIndex, int messageCount) {
         CompletableFuture<Long> saved = new CompletableFuture<>();
-        SendChannel channel = SenderSession.createUnnamed(device.router(), "site-" + siteIndex)
+        SendChannel channel = SenderSession.createUnnamed(device.router().getSendContext(), "site-" + siteIndex)
                 .openChannel(name, new ClusterAccess.ChannelListener() {
                     @Override
                     public void onAcknowledged(long sequence) {

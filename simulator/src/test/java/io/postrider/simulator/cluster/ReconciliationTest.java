@@ -3,17 +3,17 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.model.ShardReport;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.DataRequest;
@@ -90,7 +90,7 @@ class ReconciliationTest {
 
     /** Completes {@code saved} when the sequence {@code count} is acknowledged. */
     private SendChannel openChannel(int count, CompletableFuture<Void> saved) {
-        return SenderSession.createUnnamed(fixture.getClient().router(), "")
+        return SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "")
                 .openChannel(NAME, new ClusterAccess.ChannelListener() {
                     @Override
                     public void onAcknowledged(long sequence) {

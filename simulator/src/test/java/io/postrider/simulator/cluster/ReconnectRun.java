@@ -122,7 +122,7 @@ final class ReconnectRun {
             SimulatedClient client = cluster.addClient(Role.DEVICE);
             clients.add(client);
             sitesByHost.put(client.host(), sites.get(index));
-            SenderSession sender = SenderSession.createUnnamed(client.router(), sites.get(index));
+            SenderSession sender = SenderSession.createUnnamed(client.router().getSendContext(), sites.get(index));
             localStreams.add(new DeviceStream(sender, sites.get(index)));
             for (int distance = 1; distance <= REMOTE_MAILBOX_COUNT; distance++) {
                 remoteStreams.add(new DeviceStream(sender, sites.get((index + distance) % siteCount)));

@@ -3,8 +3,8 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.client.ClusterClient;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.PostriderException.Outcome;
 import io.postrider.protocol.client.Selector;

@@ -2,8 +2,8 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.access.TopologyPoller;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.TopologyPoller;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;

@@ -3,7 +3,7 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;

@@ -2,8 +2,8 @@ package io.postrider.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.replication.raft.Memberships;

@@ -1,9 +1,9 @@
 package io.postrider.simulator.replication;
 
 import io.postrider.core.log.StateMachine;
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;

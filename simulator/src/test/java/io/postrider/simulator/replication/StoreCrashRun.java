@@ -2,9 +2,9 @@ package io.postrider.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.cluster.FailureDomain;
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.HostEnvironment;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.replication.disk.DiskFullException;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.MailboxDescription;
-import io.postrider.protocol.model.ShardReport;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;

@@ -6,7 +6,7 @@ import io.postrider.core.context.ShardSettings;
 import io.postrider.core.directory.DirectoryCommand;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
-import io.postrider.protocol.client.ClusterClient;
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;

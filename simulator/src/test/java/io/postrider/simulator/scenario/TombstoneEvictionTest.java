@@ -3,12 +3,12 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Response;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.state.Sweeper;
-import io.postrider.protocol.client.ControllerScope;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.simulator.environment.SimulatedLoop;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;

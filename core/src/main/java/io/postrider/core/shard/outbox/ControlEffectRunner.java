@@ -7,11 +7,11 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.routing.CancellableSlot;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

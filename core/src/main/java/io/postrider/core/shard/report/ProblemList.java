@@ -1,6 +1,6 @@
 package io.postrider.core.shard.report;
 
-import io.postrider.protocol.model.ShardReport.Problem;
+import io.postrider.protocol.cluster.ShardReport.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

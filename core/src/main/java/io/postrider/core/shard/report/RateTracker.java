@@ -2,7 +2,7 @@ package io.postrider.core.shard.report;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.protocol.model.ShardReport.HotMailbox;
+import io.postrider.protocol.cluster.ShardReport.HotMailbox;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -7,7 +7,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.protocol.model.StageLatency.Stage;
+import io.postrider.protocol.cluster.StageLatency.Stage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.postrider.core.shard.term;
 
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
+import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.StageLatency.Stage;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;

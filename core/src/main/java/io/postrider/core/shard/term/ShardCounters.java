@@ -1,6 +1,6 @@
 package io.postrider.core.shard.term;
 
-import io.postrider.protocol.model.ShardReport;
+import io.postrider.protocol.cluster.ShardReport;
 
 /** The work that a replica has done as the leader since its process started. */
 public final class ShardCounters {

@@ -1,7 +1,7 @@
 package io.postrider.core.shard.term;
 
-import io.postrider.protocol.model.StageLatency;
-import io.postrider.protocol.model.StageLatency.Stage;
+import io.postrider.protocol.cluster.StageLatency;
+import io.postrider.protocol.cluster.StageLatency.Stage;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,17 +1,17 @@
 package io.postrider.server.node.agent;
 
-import io.postrider.protocol.cluster.Assignment;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.ShardPlan;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Codec;
-import io.postrider.protocol.routing.Backoff;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.ShardPlan;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.CatalogClient;

@@ -1,9 +1,9 @@
 package io.postrider.server.node.config;
 
 import io.postrider.core.policy.RequestValidator;
-import io.postrider.protocol.cluster.FailureDomain;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.topology.FailureDomain;
 import java.util.List;
 import java.util.function.IntSupplier;
 

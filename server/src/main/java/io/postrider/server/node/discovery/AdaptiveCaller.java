@@ -1,8 +1,8 @@
 package io.postrider.server.node.discovery;
 
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.server.node.support.Stopwatch;

@@ -1,9 +1,9 @@
 package io.postrider.server.node.discovery;
 
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.FrameType;

@@ -1,14 +1,14 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.cluster.ClusterContact;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.Membership;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;

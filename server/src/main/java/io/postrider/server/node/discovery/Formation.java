@@ -1,18 +1,18 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.cluster.ClusterContact;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology.NodeEntry;
 import io.postrider.protocol.codec.Codec;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.ClusterResponse.FoundingVote;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.Topology.NodeEntry;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.support.StateFile;

@@ -1,14 +1,14 @@
 package io.postrider.server.node.placement;
 
 import io.postrider.core.log.ShardService;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardPlan;
-import io.postrider.protocol.model.ShardReport;
-import io.postrider.protocol.routing.Backoff;
-import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;

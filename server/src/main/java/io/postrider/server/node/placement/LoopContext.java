@@ -1,6 +1,6 @@
 package io.postrider.server.node.placement;
 
-import io.postrider.protocol.routing.Router;
+import io.postrider.protocol.access.Router;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.AddressBook;

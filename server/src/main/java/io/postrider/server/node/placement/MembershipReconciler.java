@@ -1,8 +1,8 @@
 package io.postrider.server.node.placement;
 
-import io.postrider.protocol.cluster.Membership;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardPlan;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;

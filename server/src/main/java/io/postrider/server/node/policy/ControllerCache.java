@@ -1,6 +1,5 @@
 package io.postrider.server.node.policy;
 
-import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -9,6 +8,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.discovery.CatalogClient;
 import io.postrider.server.node.support.CacheRefresher;

@@ -2,8 +2,8 @@ package io.postrider.server.node.policy;
 
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.policy.PolicyService;
-import io.postrider.protocol.cluster.ControllerSet;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.ControllerSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;

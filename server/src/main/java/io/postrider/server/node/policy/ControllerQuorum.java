@@ -1,13 +1,13 @@
 package io.postrider.server.node.policy;
 
-import io.postrider.protocol.cluster.ControllerSet;
-import io.postrider.protocol.cluster.Membership;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.topology.ControllerSet;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.Replica;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;

@@ -1,10 +1,9 @@
 package io.postrider.server.node.serving;
 
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.Topology;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.routing.Router;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Request;
@@ -14,6 +13,7 @@ import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.HashMap;
 import java.util.Map;

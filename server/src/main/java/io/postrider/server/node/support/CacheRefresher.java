@@ -1,6 +1,6 @@
 package io.postrider.server.node.support;
 
-import io.postrider.protocol.routing.Backoff;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.LinkedHashSet;

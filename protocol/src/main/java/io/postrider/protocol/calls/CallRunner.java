@@ -1,0 +1,69 @@
+package io.postrider.protocol.calls;
+
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Starts calls on the event loop for any thread, and fails the unfinished ones when the client closes. */
+public final class CallRunner {
+    private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the client is closed");
+
+    private final EventLoop loop;
+    private final Set<Call<?>> openCalls = new LinkedHashSet<>();
+    private boolean closed;
+
+    CallRunner(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Runs {@code body} on the loop. An exception that it throws fails the call. */
+    public <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
+        Call<T> call = new Call<>(loop, name, options);
+        synchronized (openCalls) {
+            if (closed) {
+                return CompletableFuture.failedFuture(new PostriderException(CLOSED, false));
+            }
+            openCalls.add(call);
+        }
+        var _ = call.future.whenComplete((_, exception) -> {
+            synchronized (openCalls) {
+                openCalls.remove(call);
+            }
+            // The caller may have cancelled the future, or given it a timeout, on any thread.
+            if (exception != null) {
+                loop.execute(call::releaseResources);
+            }
+        });
+        loop.execute(() -> startCall(call, body));
+        return call.future;
+    }
+
+    /** Fails all unfinished and later calls with {@code CANCELLED}. Runs on the loop. */
+    public void abortCalls() {
+        List<Call<?>> calls;
+        synchronized (openCalls) {
+            closed = true;
+            calls = List.copyOf(openCalls);
+        }
+        calls.forEach(call -> call.abort(CLOSED));
+    }
+
+    private static <T> void startCall(Call<T> call, Consumer<Call<T>> body) {
+        if (call.future.isDone()) {
+            return;
+        }
+        call.startTimeout();
+        try {
+            body.accept(call);
+        } catch (RuntimeException exception) {
+            call.fail(exception);
+        }
+    }
+}

@@ -1,9 +1,0 @@
-package io.postrider.protocol.routing;
-
-/** The topology cache of a {@link Router}. */
-public interface TopologySource {
-    TopologySnapshot getSnapshot();
-
-    /** Makes one attempt to fetch a newer snapshot. {@code onDone} runs later on the router's loop, also on failure. */
-    void refresh(Runnable onDone);
-}

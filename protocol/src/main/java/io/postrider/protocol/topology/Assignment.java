@@ -1,0 +1,20 @@
+package io.postrider.protocol.topology;
+
+import java.util.List;
+
+/**
+ * The part of the catalog that concerns one node. Its size does not depend on the size of the cluster.
+ *
+ * @param entryVersion the catalog version at which {@code entry} last changed
+ * @param plans the shards of which the node is a member or a desired member
+ * @param systemShards the catalog, then the directory shards
+ * @param mirrorVersion the topology version that the node must cache even without using it, or 0
+ */
+public record Assignment(
+        long version,
+        Topology.NodeEntry entry,
+        long entryVersion,
+        List<ShardPlan> plans,
+        List<Membership> systemShards,
+        long mirrorVersion,
+        long controllerVersion) {}

@@ -1,0 +1,37 @@
+package io.postrider.protocol.topology;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The unit of which the replicas of a shard occupy three. */
+public enum FailureDomain {
+    MACHINE,
+    SITE;
+
+    /** Returns whether one failure can stop both nodes. */
+    public boolean isShared(NodeInfo first, NodeInfo second) {
+        return first.machine().equals(second.machine())
+                || (this == SITE && first.site().equals(second.site()));
+    }
+
+    public boolean isIndependent(NodeInfo node, List<NodeInfo> others) {
+        for (NodeInfo other : others) {
+            if (isShared(node, other)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the first nodes of {@code candidates} in distinct failure domains, at most one per replica of a shard. */
+    public List<NodeInfo> selectIndependent(List<NodeInfo> candidates) {
+        List<NodeInfo> selected = new ArrayList<>();
+        for (NodeInfo candidate : candidates) {
+            if (selected.size() < Membership.REPLICA_COUNT && isIndependent(candidate, selected)) {
+                selected.add(candidate);
+            }
+        }
+        return selected;
+    }
+}

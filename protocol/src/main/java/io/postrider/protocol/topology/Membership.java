@@ -1,0 +1,31 @@
+package io.postrider.protocol.topology;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The replicas of one shard.
+ *
+ * @param version increases with every change, so that caches keep the newest value
+ */
+public record Membership(int shardId, long version, List<NodeInfo> voters, List<NodeInfo> learners) {
+    public static final int REPLICA_COUNT = 3;
+    public static final long INITIAL_VERSION = 1;
+
+    /** Returns the voters, then the learners. */
+    public List<NodeInfo> listMembers() {
+        List<NodeInfo> members = new ArrayList<>(voters);
+        members.addAll(learners);
+        return members;
+    }
+
+    public Membership mapNodes(Function<NodeInfo, NodeInfo> mapper) {
+        return new Membership(
+                shardId,
+                version,
+                voters.stream().map(mapper).toList(),
+                learners.stream().map(mapper).toList());
+    }
+}
