@@ -3,6 +3,7 @@ package io.postrider.bench.command;
 import io.postrider.bench.device.DeviceFleet;
 import io.postrider.bench.device.FleetRun;
 import io.postrider.bench.device.SiteRange;
+import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.remote.Participant;
 import io.postrider.client.PostriderClient;
@@ -86,7 +87,7 @@ public final class DevicesCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         if (fleetName != null) {
-            new Participant(clusterFile, fleetName, sites, Target.ANY).serveRuns();
+            new Participant(clusterFile, fleetName, sites, Target.ANY, LoadObserver.NONE).serveRuns();
             return ExitCode.OK;
         }
         try (PostriderClient client = PostriderClient.connect(clusterFile)) {

@@ -1,12 +1,15 @@
 package io.postrider.bench.command;
 
 import io.postrider.bench.device.SiteRange;
+import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.Progress;
+import io.postrider.bench.load.SampleFile;
 import io.postrider.bench.remote.FleetLayout;
 import io.postrider.bench.remote.Participant;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.transport.ClusterFile;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,11 +89,18 @@ final class MachineCommand implements Callable<Integer> {
     @Nullable
     String advertisedAddress;
 
+    @Option(
+            names = "--sample-file",
+            paramLabel = "FILE",
+            description = "Append each latency sample of the devices to this file.")
+    @Nullable
+    Path sampleFile;
+
     @Spec
     CommandSpec spec;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (machineIndex >= machineCount || siteCount > machineCount) {
             throw new ParameterException(
                     spec.commandLine(),
@@ -110,7 +120,8 @@ final class MachineCommand implements Callable<Integer> {
                     operatorFile,
                     Participant.DEFAULT_FLEET_NAME,
                     new SiteRange(siteIndex, siteIndex),
-                    Target.ofSite(site));
+                    Target.ofSite(site),
+                    sampleFile == null ? LoadObserver.NONE : new SampleFile(sampleFile));
             Thread.ofPlatform().name("devices").daemon().start(participant::serveRuns);
         }
         Path directory = Objects.requireNonNull(operatorFile.toAbsolutePath().getParent());

@@ -7,6 +7,7 @@ import io.postrider.bench.campaign.PhaseRecord;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.device.SiteRange;
 import io.postrider.bench.load.Gate;
+import io.postrider.bench.load.LoadChannel;
 import io.postrider.bench.load.LoadInterval;
 import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.Progress;
@@ -36,6 +37,7 @@ final class DeviceRun implements LoadObserver {
     private final RunMailbox inbox;
     private final SiteRange sites;
     private final FleetMessage.Parameters parameters;
+    private final LoadObserver sampleObserver;
     private final Gate gate = new Gate();
     /** Completes exceptionally if a report is refused. */
     private final CompletableFuture<Boolean> windowEnd = new CompletableFuture<>();
@@ -45,7 +47,9 @@ final class DeviceRun implements LoadObserver {
             PostriderClient client,
             RunMailbox inbox,
             SiteRange sites,
-            FleetMessage.Parameters parameters) {
+            FleetMessage.Parameters parameters,
+            LoadObserver sampleObserver) {
+        this.sampleObserver = sampleObserver;
         this.clusterFile = clusterFile;
         this.client = client;
         this.inbox = inbox;
@@ -71,7 +75,18 @@ final class DeviceRun implements LoadObserver {
     }
 
     @Override
+    public void onAck(LoadChannel channel, long sequence, long intendedMicros, long nowMicros) {
+        sampleObserver.onAck(channel, sequence, intendedMicros, nowMicros);
+    }
+
+    @Override
+    public void onOutput(long intendedMicros, long nowMicros) {
+        sampleObserver.onOutput(intendedMicros, nowMicros);
+    }
+
+    @Override
     public void onInterval(int endSecond, LoadInterval interval) {
+        sampleObserver.onInterval(endSecond, interval);
         int delayMs = sites.first() * REPORT_DELAY_PER_SITE_MS % MAX_REPORT_DELAY_MS;
         CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS).execute(() -> {
             var _ = sendMessage(new FleetMessage.IntervalReport(sites, endSecond, interval))

@@ -1,6 +1,7 @@
 package io.postrider.bench.remote;
 
 import io.postrider.bench.device.SiteRange;
+import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
 import io.postrider.client.PostriderClient;
@@ -22,13 +23,16 @@ public final class Participant {
     private final String mailbox;
     private final SiteRange sites;
     private final Target location;
+    private final LoadObserver sampleObserver;
 
     /** {@code location} is where this process's own mailbox is created. */
-    public Participant(Path clusterFile, String fleetName, SiteRange sites, Target location) {
+    public Participant(
+            Path clusterFile, String fleetName, SiteRange sites, Target location, LoadObserver sampleObserver) {
         this.clusterFile = clusterFile;
         mailbox = RunMailbox.getProcessPrefix(fleetName) + sites;
         this.sites = sites;
         this.location = location;
+        this.sampleObserver = sampleObserver;
     }
 
     /** Runs until the thread is interrupted or the credentials are refused. The cluster need not be up yet. */
@@ -62,7 +66,7 @@ public final class Participant {
                 var _ = RunMailbox.sendMessage(client, coordinator, new FleetMessage.Joined(sites));
             }
             case FleetMessage.Parameters parameters ->
-                new DeviceRun(clusterFile, client, inbox, sites, parameters).runCampaign();
+                new DeviceRun(clusterFile, client, inbox, sites, parameters, sampleObserver).runCampaign();
             default -> Progress.printLine("ignoring %s outside a run", message);
         }
     }
