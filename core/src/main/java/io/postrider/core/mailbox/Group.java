@@ -7,9 +7,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +40,7 @@ public final class Group extends GroupExecution {
     private List<Replacement> replacements = List.of();
     private long detachOffset = NEVER;
     private long stopOffset;
-    private @Nullable Map<String, Timer> timers;
+    private @Nullable CommittedTimers timers;
 
     /** New code or params that take over at {@code offset}. With {@code keepsBriefcase}, migrateBriefcase does not run. */
     public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
@@ -185,29 +183,36 @@ public final class Group extends GroupExecution {
     public LiveTimers getLiveTimers() {
         if (liveTimers == null) {
             liveTimers = new LiveTimers(List.of());
-        } else if (lastTimerEffect != null && repeatedTimerEffectMs != 0) {
+        } else if (lastTimerEffect != null && isTimerEffectRepeatable && repeatedTimerEffectMs != 0) {
             applyTimerEffect(liveTimers, lastTimerEffect, repeatedTimerEffectMs);
         }
-        lastTimerEffect = null;
+        isTimerEffectRepeatable = false;
         return liveTimers;
     }
 
     /** Discards the timer changes that have not applied. */
     public void resetLiveTimers() {
         lastTimerEffect = null;
-        liveTimers = getTimers().isEmpty() ? null : new LiveTimers(getTimers());
+        List<Timer> committed = getTimers();
+        liveTimers = committed.isEmpty() ? null : new LiveTimers(committed);
     }
 
     /** Applies the effect of a run that ended at {@code nowMs} on the shard's clock. */
     public void setLiveTimer(Effect.SetTimer effect, long nowMs) {
         applyTimerEffect(getLiveTimers(), effect, nowMs);
-        lastTimerEffect = effect;
+        // Storing even the same reference would make the collector scan this object.
+        if (lastTimerEffect != effect) {
+            lastTimerEffect = effect;
+        }
+        isTimerEffectRepeatable = true;
         repeatedTimerEffectMs = 0;
     }
 
     /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
     public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs) {
-        boolean isRepeated = effects.size() == 1 && effects.getFirst().equals(lastTimerEffect);
+        boolean isRepeated = isTimerEffectRepeatable
+                && effects.size() == 1
+                && effects.getFirst().equals(lastTimerEffect);
         if (isRepeated) {
             repeatedTimerEffectMs = nowMs;
         }
@@ -221,24 +226,24 @@ public final class Group extends GroupExecution {
                 effect.repeat() ? effect.delayMs() : 0);
     }
 
-    public Collection<Timer> getTimers() {
-        return timers == null ? List.of() : timers.values();
+    public List<Timer> getTimers() {
+        return timers == null ? List.of() : timers.listTimers();
     }
 
     public @Nullable Timer findTimer(String name) {
-        return timers == null ? null : timers.get(name);
+        return timers == null ? null : timers.findTimer(name);
     }
 
     public void putTimer(Timer timer) {
         if (timers == null) {
-            timers = new TreeMap<>();
+            timers = new CommittedTimers();
         }
-        timers.put(timer.name(), timer);
+        timers.putTimer(timer);
     }
 
     public void removeTimer(String name) {
         if (timers != null) {
-            timers.remove(name);
+            timers.removeTimer(name);
         }
     }
 

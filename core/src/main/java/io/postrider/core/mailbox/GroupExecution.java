@@ -41,8 +41,10 @@ public abstract class GroupExecution {
     @Nullable
     LiveTimers liveTimers;
 
-    /** The last change of {@link #liveTimers}, if it set a timer and nothing has read them since. */
     Effect.@Nullable SetTimer lastTimerEffect;
+
+    /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
+    boolean isTimerEffectRepeatable;
 
     /** When a run last repeated that effect, on the shard's clock, or 0. */
     long repeatedTimerEffectMs;

@@ -6,11 +6,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's view of a group's timers, which includes the uncommitted runs. Times are on the mailbox's clock. */
 public final class LiveTimers {
     /** A repeating timer that is later than this starts a new period, so that the next expiration does not follow at once. */
     private static final int MAX_PHASE_ERROR_MS = 100;
+
+    private static final int UNSORTED_CAPACITY = 4;
 
     /** The time of the last tick that was proposed for these timers. */
     public long proposedTickMs;
@@ -18,6 +22,10 @@ public final class LiveTimers {
     /** The time of the last tick that the group has reached. */
     public long reachedTickMs;
 
+    /** These are searched linearly, so that a reset changes no reference. See journal/garbage-collection.md. */
+    private final List<Entry> unsortedEntries = new ArrayList<>(2);
+
+    // The further timers.
     private final Map<String, Entry> entriesByName = new HashMap<>(2);
     private final TreeSet<Entry> setEntries = new TreeSet<>();
     private final List<Entry> changedEntries = new ArrayList<>(1);
@@ -26,6 +34,7 @@ public final class LiveTimers {
 
     private static final class Entry implements Comparable<Entry> {
         final String name;
+        boolean isUnsorted;
         boolean isSet;
         long dueMs;
         long repeatMs;
@@ -54,20 +63,30 @@ public final class LiveTimers {
     }
 
     public List<Timer> listNextTimers(int maxCount) {
-        return setEntries.stream()
-                .limit(maxCount)
+        return listNextEntries(Long.MAX_VALUE, maxCount).stream()
                 .map(entry -> new Timer(entry.name, entry.dueMs, entry.repeatMs, 0, false))
                 .toList();
     }
 
     public int getCount() {
-        return setEntries.size();
+        int count = setEntries.size();
+        for (int index = 0; index < unsortedEntries.size(); index++) {
+            count += unsortedEntries.get(index).isSet ? 1 : 0;
+        }
+        return count;
     }
 
     /** Returns the earliest due time that is at least {@code fromMs}, or {@link Long#MAX_VALUE}. */
     public long findDueMs(long fromMs) {
-        Entry entry = setEntries.ceiling(new Entry("", fromMs));
-        return entry == null ? Long.MAX_VALUE : entry.dueMs;
+        Entry first = setEntries.isEmpty() ? null : setEntries.ceiling(new Entry("", fromMs));
+        long dueMs = first == null ? Long.MAX_VALUE : first.dueMs;
+        for (int index = 0; index < unsortedEntries.size(); index++) {
+            Entry entry = unsortedEntries.get(index);
+            if (entry.isSet && entry.dueMs >= fromMs) {
+                dueMs = Math.min(dueMs, entry.dueMs);
+            }
+        }
+        return dueMs;
     }
 
     /** Returns the names of the first {@code maxCount} timers that are due before {@code tickMs}. */
@@ -75,13 +94,27 @@ public final class LiveTimers {
         reachedTickMs = tickMs;
         expirationTimeMs = nowMs;
         List<String> names = new ArrayList<>();
-        for (Entry entry : setEntries) {
-            if (entry.dueMs >= tickMs || names.size() == maxCount) {
-                break;
-            }
+        for (Entry entry : listNextEntries(tickMs, maxCount)) {
             names.add(entry.name);
         }
         return names;
+    }
+
+    private List<Entry> listNextEntries(long beforeMs, int maxCount) {
+        List<Entry> entries = new ArrayList<>();
+        for (Entry entry : setEntries) {
+            if (entry.dueMs >= beforeMs || entries.size() == maxCount) {
+                break;
+            }
+            entries.add(entry);
+        }
+        for (Entry entry : unsortedEntries) {
+            if (entry.isSet && entry.dueMs < beforeMs) {
+                entries.add(entry);
+            }
+        }
+        entries.sort(null);
+        return entries.subList(0, Math.min(maxCount, entries.size()));
     }
 
     /** Removes a timer that {@link #beginExpirations} returned, or starts its next period. */
@@ -94,7 +127,7 @@ public final class LiveTimers {
 
     /** Returns whether a timer has yet to expire at the tick that the group has reached. */
     public boolean hasExpiration() {
-        return !setEntries.isEmpty() && setEntries.first().dueMs < reachedTickMs;
+        return findDueMs(Long.MIN_VALUE) < reachedTickMs;
     }
 
     public void setTimer(String name, long dueMs, long repeatMs) {
@@ -102,30 +135,47 @@ public final class LiveTimers {
     }
 
     public void cancelTimer(String name) {
-        if (entriesByName.containsKey(name)) {
+        if (findEntry(name) != null) {
             updateEntry(beginChange(name), false, 0, 0);
         }
     }
 
     /** Returns the changes since the last call, which can then no longer be rolled back. */
     public List<TimerChange> takeChanges() {
-        List<TimerChange> changes = new ArrayList<>(changedEntries.size());
-        for (Entry entry : changedEntries) {
+        List<TimerChange> changes = new ArrayList<>(changedEntries.size() + 1);
+        finishChanges(entry -> {
             if (entry.isSet || entry.wasSet) {
                 changes.add(new TimerChange(entry.name, entry.isSet, entry.dueMs, entry.repeatMs));
             }
-        }
-        clearChanges();
+        });
         return changes;
     }
 
     public void rollBack() {
-        changedEntries.forEach(entry -> updateEntry(entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs));
-        clearChanges();
+        finishChanges(entry -> updateEntry(entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs));
     }
 
     private Entry getOrCreateEntry(String name) {
-        return entriesByName.computeIfAbsent(name, key -> new Entry(key, 0));
+        Entry entry = findEntry(name);
+        if (entry == null) {
+            entry = new Entry(name, 0);
+            entry.isUnsorted = unsortedEntries.size() < UNSORTED_CAPACITY;
+            if (entry.isUnsorted) {
+                unsortedEntries.add(entry);
+            } else {
+                entriesByName.put(name, entry);
+            }
+        }
+        return entry;
+    }
+
+    private @Nullable Entry findEntry(String name) {
+        for (int index = 0; index < unsortedEntries.size(); index++) {
+            if (unsortedEntries.get(index).name.equals(name)) {
+                return unsortedEntries.get(index);
+            }
+        }
+        return entriesByName.get(name);
     }
 
     private Entry beginChange(String name) {
@@ -136,7 +186,9 @@ public final class LiveTimers {
             entry.wasSet = entry.isSet;
             entry.previousDueMs = entry.dueMs;
             entry.previousRepeatMs = entry.repeatMs;
-            changedEntries.add(entry);
+            if (!entry.isUnsorted) {
+                changedEntries.add(entry);
+            }
         }
 
         return entry;
@@ -144,19 +196,31 @@ public final class LiveTimers {
 
     private void updateEntry(Entry entry, boolean isSet, long dueMs, long repeatMs) {
 
-        if (entry.isSet) {
+        if (entry.isSet && !entry.isUnsorted) {
             setEntries.remove(entry);
         }
         entry.isSet = isSet;
         entry.dueMs = dueMs;
         entry.repeatMs = repeatMs;
-        if (isSet) {
+        if (isSet && !entry.isUnsorted) {
             setEntries.add(entry);
         }
     }
 
-    private void clearChanges() {
+    /** Passes each changed timer to {@code action}, and then forgets those that are not set. */
+    private void finishChanges(Consumer<Entry> action) {
+        for (int index = unsortedEntries.size() - 1; index >= 0; index--) {
+            Entry entry = unsortedEntries.get(index);
+            if (entry.isChanged) {
+                action.accept(entry);
+                entry.isChanged = false;
+            }
+            if (!entry.isSet) {
+                unsortedEntries.remove(index);
+            }
+        }
         for (Entry entry : changedEntries) {
+            action.accept(entry);
             entry.isChanged = false;
             if (!entry.isSet) {
                 entriesByName.remove(entry.name);

@@ -44,7 +44,7 @@ class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycle() {
-        slices().matching("io.postrider.core.(**)").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.postrider.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -1,0 +1,47 @@
+package io.postrider.core.mailbox;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated timers of a group. They change in place, so that commits promote nothing to the old generation. */
+final class CommittedTimers {
+    private final Map<String, Entry> entriesByName = new TreeMap<>();
+
+    private static final class Entry {
+        long dueMs;
+        long repeatMs;
+        long generation;
+        boolean queued;
+
+        Timer toTimer(String name) {
+            return new Timer(name, dueMs, repeatMs, generation, queued);
+        }
+    }
+
+    /** Returns the timers in the order of their names. */
+    List<Timer> listTimers() {
+        return entriesByName.entrySet().stream()
+                .map(entry -> entry.getValue().toTimer(entry.getKey()))
+                .toList();
+    }
+
+    @Nullable
+    Timer findTimer(String name) {
+        Entry entry = entriesByName.get(name);
+        return entry == null ? null : entry.toTimer(name);
+    }
+
+    void putTimer(Timer timer) {
+        Entry entry = entriesByName.computeIfAbsent(timer.name(), _ -> new Entry());
+        entry.dueMs = timer.dueMs();
+        entry.repeatMs = timer.repeatMs();
+        entry.generation = timer.generation();
+        entry.queued = timer.queued();
+    }
+
+    void removeTimer(String name) {
+        entriesByName.remove(name);
+    }
+}
