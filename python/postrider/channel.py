@@ -1,5 +1,6 @@
 """The buffers of a sender. The sender's lock guards all of them."""
 
+import math
 import threading
 import time
 from collections import deque
@@ -11,6 +12,10 @@ BATCH_BYTES = 1 << 20
 _MIN_BATCH_BYTES = 32 << 10
 _BATCH_SECONDS = 0.5
 _ITEM_OVERHEAD_BYTES = 256
+_MIN_SILENCE_SECONDS = 0.2
+_MAX_SILENCE_SECONDS = 2e6
+# Only the first message that the mailbox lacks matters, and it is among the oldest.
+_MAX_SILENCE_COUNT = 4
 
 
 class Channel:
@@ -19,6 +24,7 @@ class Channel:
     def __init__(self, mailbox: str) -> None:
         self.mailbox = mailbox
         self.handle: str | None = None
+        self.id = ""
         self.last_sequence = 0
         self.bodies: list[str] = []
         self.buffered_bytes = 0
@@ -29,6 +35,30 @@ class Channel:
         self.error: PostriderError | None = None
         self.max_run_length = BATCH_BYTES
         self._in_doubt_sequence = 0
+        self._send_time = -math.inf
+        # The index of the message that ended each, the duration and the end.
+        self._silences: list[tuple[int, float, float]] = []
+
+    def add_body(self, text: str) -> None:
+        now = time.monotonic()
+        if now - self._send_time >= _MIN_SILENCE_SECONDS and len(self._silences) < _MAX_SILENCE_COUNT:
+            duration = min(now - self._send_time, _MAX_SILENCE_SECONDS)
+            self._silences.append((self.acknowledged_count + len(self.bodies), duration, now))
+        self._send_time = now
+        self.bodies.append(text)
+        self.buffered_bytes += len(text)
+
+    def format_item(self, bodies: list[str], request_time: float) -> str:
+        """Returns the item of POST /v1/messages for the first `bodies`."""
+        first_sequence = self.last_sequence + 1
+        silences = ",".join(
+            f'{{"sequence":{first_sequence + index - self.acknowledged_count},"durationMs":{int(duration * 1000)},'
+            f'"ageMs":{math.ceil((request_time - end_time) * 1000)}}}'
+            for index, duration, end_time in self._silences
+            if index < self.acknowledged_count + len(bodies)
+        )
+        members = f'"channel":"{self.handle}","firstSequence":{first_sequence},"silences":[{silences}]'
+        return f'{{{members},"bodies":[{",".join(bodies)}]}}'
 
     def has_failed(self) -> bool:
         return self.error is not None and not self.error.retryable
@@ -43,10 +73,12 @@ class Channel:
             self._apply_error(len(sent_bodies), PostriderError("SENDER_FENCED", message, outcome="unknown"))
             return
         self.handle = self.handle or result["channel"]
+        self.id = self.id or result["channelId"]
         self.last_sequence = self.last_sequence + len(sent_bodies) if sent_bodies else result["lastSequence"]
         del self.bodies[: len(sent_bodies)]
         self.buffered_bytes -= sum(map(len, sent_bodies))
         self.acknowledged_count += len(sent_bodies)
+        self._silences = [silence for silence in self._silences if silence[0] >= self.acknowledged_count]
         self.progress_time = time.monotonic()
         self.failure_count = 0
         self.error = None

@@ -1,5 +1,6 @@
 """HTTP calls that fail over between the nodes of a cluster."""
 
+import copy
 import http.client
 import json
 import random
@@ -13,7 +14,7 @@ from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 from .errors import PostriderError, parse_error
-from .nodes import NodeRotation
+from .nodes import NodeClock, NodeRotation
 
 ATTEMPT_TIMEOUT_MS = 2000
 # How long a node may stay silent after a request's own timeout before the next node is tried.
@@ -52,10 +53,28 @@ class ConnectionPool:
         self._failed_urls: set[str] = set()
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._response_time = 0.0
+        self._silence_seconds = _SILENCE_SECONDS
+        self._node_clock = NodeClock("", "", 0, 0.0)
         self._closed = threading.Event()
         if discover_nodes:
             arguments = (weakref.ref(self), self._closed)
             threading.Thread(target=_run_discovery, args=arguments, name="postrider-discovery", daemon=True).start()
+
+    def create_copy(self, silence_seconds: float = _SILENCE_SECONDS) -> "ConnectionPool":
+        """Returns a pool that starts at the same node, and changes nodes independently."""
+        pool = copy.copy(self)
+        pool._nodes = copy.copy(self._nodes)
+        pool._idle_connections = []
+        pool._closed = threading.Event()
+        pool._silence_seconds = silence_seconds
+        return pool
+
+    def estimate_node_time(self, local_time: float) -> dict[str, Any]:
+        """Returns the query parameters that date a request of `local_time` for the current node."""
+        if self._node_clock.url != self._nodes.url:
+            self.call_once("GET", "/v1/nodes", {})
+        clock = self._node_clock
+        return {"clockId": clock.id, "clockMs": clock.extrapolate_ms(local_time)}
 
     def call_once(
         self,
@@ -69,7 +88,7 @@ class ConnectionPool:
         query = {"timeoutMs": ATTEMPT_TIMEOUT_MS, **query}
         content = (body or "").encode()
         url_index, url, connection = self._acquire_connection()
-        silence_seconds = _FAST_NODE_SILENCE_SECONDS if url_index == self._fast_url_index else _SILENCE_SECONDS
+        silence_seconds = _FAST_NODE_SILENCE_SECONDS if url_index == self._fast_url_index else self._silence_seconds
         # Socket buffers and routers may still hold the whole request when the last write returns.
         upload_seconds = 2 * len(content) / (self._upload_rate or _INITIAL_UPLOAD_RATE)
         start_time = time.monotonic()
@@ -104,6 +123,8 @@ class ConnectionPool:
         self._response_time = time.monotonic()
         if error is None:
             self._nodes.record_response(response.getheader("Postrider-Nodes", "") if self._discovers_nodes else "")
+            if clock_header := response.getheader("Postrider-Clock"):
+                self._node_clock = self._node_clock.add_reading(url, clock_header, time.monotonic())
         if time.monotonic() - start_time < _FAST_NODE_SILENCE_SECONDS / 2:
             self._fast_url_index = url_index
         self._release_connection(url_index, connection, failed=error is not None and error.retryable)
@@ -174,10 +195,10 @@ class ConnectionPool:
             if self._idle_connections:
                 connection = self._idle_connections.pop()
             elif url.scheme == "http":
-                connection = http.client.HTTPConnection(url.netloc, timeout=_SILENCE_SECONDS)
+                connection = http.client.HTTPConnection(url.netloc, timeout=self._silence_seconds)
             else:
                 connection = http.client.HTTPSConnection(
-                    url.netloc, timeout=_SILENCE_SECONDS, context=self._tls_context
+                    url.netloc, timeout=self._silence_seconds, context=self._tls_context
                 )
             return self._url_index, self._nodes.url, connection
 

@@ -3,9 +3,29 @@
 import ipaddress
 import random
 from collections.abc import Sequence
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 _DEFAULT_PORT = 7400
+_MAX_CLOCK_DRIFT = 0.001
+
+
+class NodeClock(NamedTuple):
+    """A reading of a node's clock. It was taken before `received_time`, so extrapolations are never too late."""
+
+    url: str
+    id: str
+    clock_ms: int
+    received_time: float
+
+    def extrapolate_ms(self, local_time: float) -> int:
+        return self.clock_ms + int((local_time - self.received_time) * 1000 * (1 - _MAX_CLOCK_DRIFT))
+
+    def add_reading(self, url: str, header: str, received_time: float) -> "NodeClock":
+        """Ignores a response that has waited longer than an earlier one, as in a pause of this process."""
+        clock_id, clock_ms = header.split()
+        is_older = (url, clock_id) == (self.url, self.id) and int(clock_ms) < self.extrapolate_ms(received_time)
+        return self if is_older else NodeClock(url, clock_id, int(clock_ms), received_time)
 
 
 class NodeRotation:
@@ -14,7 +34,7 @@ class NodeRotation:
     def __init__(self, seed_urls: Sequence[str]) -> None:
         self.seed_urls = random.sample(seed_urls, len(seed_urls))
         self.url = self.seed_urls[0]
-        self._discovered_addresses = ""
+        self._discovered_addresses = [""]  # Copies share the list.
         self._seed_index = 0
         self._uses_seed = True
         self._has_responded = True
@@ -22,10 +42,10 @@ class NodeRotation:
     def record_response(self, discovered_addresses: str) -> None:
         """`discovered_addresses` is a comma-separated list, or empty."""
         self._has_responded = True
-        self._discovered_addresses = discovered_addresses or self._discovered_addresses
+        self._discovered_addresses[0] = discovered_addresses or self._discovered_addresses[0]
 
     def select_next(self) -> None:
-        urls = {format_url(address) for address in self._discovered_addresses.split(",") if address} - {self.url}
+        urls = {format_url(address) for address in self._discovered_addresses[0].split(",") if address} - {self.url}
         if not self._has_responded:
             self._uses_seed = not self._uses_seed
         self._has_responded = False

@@ -9,6 +9,7 @@ from typing import Any
 from .channel import BATCH_BYTES, Channel, Runs, SendQueue
 from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
+from .reporter import SequenceReporter
 from .shutdown import register_close, unregister_close
 from .values import encode_value
 
@@ -30,6 +31,8 @@ class Sender:
         self._lock = threading.RLock()
         self._progress = threading.Condition(self._lock)
         self._channels: dict[str, Channel] = {}
+        self._channels_by_id: dict[str, Channel] = {}
+        self._reporter: SequenceReporter | None = None
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
         self._is_closed = False
         for queue in self._queues:
@@ -82,6 +85,8 @@ class Sender:
                 self._is_closed = True
                 for queue in self._queues:
                     queue.ready.notify()
+            if self._reporter:
+                self._reporter.close()
 
     def __enter__(self) -> "Sender":
         return self
@@ -100,8 +105,7 @@ class Sender:
                 if not block:
                     return False
                 self._wait_until(channel, lambda: channel.buffered_bytes < _MAX_BUFFER_BYTES, time.monotonic())
-            channel.bodies.append(text)
-            channel.buffered_bytes += len(text)
+            channel.add_body(text)
             if not channel.is_scheduled:
                 self._schedule_channel(channel)
         return True
@@ -146,16 +150,21 @@ class Sender:
             self._progress.wait(remaining_seconds)
 
     def _run_queue(self, queue: SendQueue) -> None:
+        pool = self._pool
         while True:
             with self._lock:
                 queue.ready.wait_for(lambda: queue.channels or self._is_closed)
                 if self._is_closed:
-                    return
-                runs = queue.take_runs(self._pool.get_upload_rate())
+                    break
+                runs = queue.take_runs(pool.get_upload_rate())
+            if queue is self._queues[1] and (pool is self._pool or all(channel.failure_count == 1 for channel in runs)):
+                # The search for a node that reaches these mailboxes must not take the others away from a working one.
+                self._close_copy(pool)
+                pool = self._pool.create_copy()
             unopened: Runs = {channel: [] for channel in runs if channel.handle is None}
-            self._post_items("/v1/channels", unopened, self._format_open_item)
+            self._post_items(pool, unopened, self._open_channels)
             opened = {channel: bodies for channel, bodies in runs.items() if channel.handle and bodies}
-            self._post_items("/v1/messages", opened, _format_send_item)
+            self._post_items(pool, opened, self._send_runs)
             failure_count = min(channel.failure_count for channel in runs)
             if failure_count and queue is self._queues[1]:
                 time.sleep(compute_retry_delay(failure_count))
@@ -164,24 +173,47 @@ class Sender:
                     channel.is_scheduled = False
                     if (channel.bodies or channel.handle is None) and not channel.has_failed():
                         self._schedule_channel(channel)
+        self._close_copy(pool)
 
-    def _format_open_item(self, channel: Channel, _: list[str]) -> str:
-        return json.dumps(self._identity | {"mailbox": channel.mailbox})
+    def _close_copy(self, pool: ConnectionPool) -> None:
+        if pool is not self._pool:
+            pool.close()
 
-    def _post_items(self, path: str, runs: Runs, format_item: Callable[[Channel, list[str]], str]) -> None:
-        if not runs:
+    def _open_channels(self, pool: ConnectionPool, runs: Runs) -> Any:
+        items = [self._identity | {"mailbox": channel.mailbox} for channel in runs]
+        return pool.call_once("POST", "/v1/channels", {}, json.dumps(items))
+
+    def _send_runs(self, pool: ConnectionPool, runs: Runs) -> Any:
+        assert self._reporter
+        request_time = time.monotonic()
+        query = pool.estimate_node_time(request_time) | {"clientId": self._reporter.client_id}
+        body = f"[{','.join(channel.format_item(bodies, request_time) for channel, bodies in runs.items())}]"
+        return pool.call_once("POST", "/v1/messages", query, body, self._notify_waiters)
+
+    def _get_sent_sequences(self, channel_ids: list[str]) -> list[int]:
+        with self._lock:
+            channels = map(self._channels_by_id.get, channel_ids)
+            return [channel.last_sequence + len(channel.bodies) if channel else 0 for channel in channels]
+
+    def _post_items(self, pool: ConnectionPool, runs: Runs, post: Callable[[ConnectionPool, Runs], Any]) -> None:
+        if not runs or self._is_closed:
             return
-        body = f"[{','.join(format_item(channel, bodies) for channel, bodies in runs.items())}]"
         try:
-            response = self._pool.call_once("POST", path, {}, body, self._notify_waiters)
+            response = post(pool, runs)
             results = [parse_error(result["error"]) if "error" in result else result for result in response]
             if any(isinstance(result, PostriderError) and result.code == "TIMEOUT" for result in results):
-                self._pool.switch_node()  # This node may be partitioned from the mailbox.
+                pool.switch_node()  # This node may be partitioned from the mailbox.
         except PostriderError as error:
             results = [error] * len(runs)
         with self._lock:
             for (channel, bodies), result in zip(runs.items(), results):
                 channel.apply_result(bodies, result)
+                if channel.has_failed():
+                    self._channels_by_id.pop(channel.id, None)
+                elif not bodies and not isinstance(result, PostriderError) and not self._is_closed:
+                    self._channels_by_id[channel.id] = channel
+                    if not self._reporter:
+                        self._reporter = SequenceReporter(pool, result["clientId"], self._get_sent_sequences)
             # A producer holds the interpreter lock while it encodes. If a full request is ready, it is written before
             # the producer wakes, so that encoding overlaps with the node's work.
             if any(channel.error or channel.buffered_bytes < BATCH_BYTES for channel in runs):
@@ -198,7 +230,3 @@ def _combine_errors(errors: list[PostriderError]) -> PostriderError:
     suffix = f"; sends to {len(others)} more mailboxes failed" if others else ""
     outcome = "unknown" if any(error.outcome == "unknown" for error in errors) else "notApplied"
     return PostriderError(first.code, first.message + suffix, first.retryable, outcome)
-
-
-def _format_send_item(channel: Channel, bodies: list[str]) -> str:
-    return f'{{"channel":"{channel.handle}","firstSequence":{channel.last_sequence + 1},"bodies":[{",".join(bodies)}]}}'

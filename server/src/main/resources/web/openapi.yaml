@@ -75,6 +75,43 @@ paths:
                   - type: array
                     items: { oneOf: [$ref: "#/components/schemas/Saved", $ref: "#/components/schemas/Error"] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/clients/queries:
+    post:
+      operationId: pollQueries
+      summary: Answer the previous queries, and wait up to 1 s for the next
+      parameters: [$ref: "#/components/parameters/clientId", $ref: "#/components/parameters/timeoutMs"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                answers:
+                  type: array
+                  items:
+                    type: object
+                    required: [id, sequences]
+                    properties:
+                      id: { type: integer }
+                      sequences:
+                        type: array
+                        description: For each channel of the query, the sequence of the last message sent or buffered.
+                        items: { type: integer, minimum: 0 }
+      responses:
+        "200":
+          description: The unanswered queries.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Queries" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/clients:
+    delete:
+      operationId: closeClient
+      summary: Declare that the client will send nothing more, so that no timer waits for it
+      parameters: [$ref: "#/components/parameters/clientId", $ref: "#/components/parameters/timeoutMs"]
+      responses:
+        "200":
+          description: No queries.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Queries" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/subscriptions:
     parameters: &subscription
       - $ref: "#/components/parameters/mailbox"
@@ -234,6 +271,7 @@ components:
     operator: { type: http, scheme: bearer, description: The token in operator.json. }
     monitor: { type: http, scheme: bearer, description: The token from /v1/monitor-token. }
   parameters:
+    clientId: { name: clientId, in: query, required: true, schema: { type: string } }
     mailbox: { name: mailbox, in: query, required: true, schema: { type: string } }
     timeoutMs: { name: timeoutMs, in: query, schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 } }
   responses:
@@ -262,6 +300,17 @@ components:
         channel: { type: string, description: A handle that is valid on every node and across restarts. }
         lastSequence: { type: integer }
         generation: { type: integer }
+        channelId: { type: string, description: Names the channel in queries. }
+        clientId: { type: string, description: An unused id. A client that answers queries keeps the first that it gets. }
+    Queries:
+      type: object
+      required: [queries]
+      properties:
+        queries:
+          type: array
+          items:
+            type: object
+            properties: { id: { type: integer }, channelIds: { type: array, items: { type: string } } }
     Send:
       type: object
       required: [channel, firstSequence, bodies]
@@ -269,6 +318,16 @@ components:
         channel: { type: string }
         firstSequence: { type: integer, minimum: 1 }
         bodies: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Value" } }
+        clientId: { type: string, description: The client that answers queries for this channel. }
+        clockId: { type: string, description: The first word of this node's header Postrider-Clock. }
+        clockMs: { type: integer, description: "The header's number, plus the milliseconds since it was received." }
+        silences:
+          type: array
+          description: The messages that follow a pause of the channel. They are ignored without this node's clock.
+          items:
+            type: object
+            required: [sequence, durationMs, ageMs]
+            properties: { sequence: { type: integer }, durationMs: { type: integer }, ageMs: { type: integer } }
     Saved:
       type: object
       required: [lastSequence]

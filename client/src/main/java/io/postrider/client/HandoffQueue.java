@@ -112,9 +112,10 @@ final class HandoffQueue {
             }
         }
         for (Segment segment : drained) {
-            batchClock.handoffWaitNs = loop.getNanoTime() - segment.startedAtNs;
+            batchClock.isInHandoff = true;
+            batchClock.handoffStartNs = segment.startedAtNs;
             segment.deliverMessages();
-            batchClock.handoffWaitNs = 0;
+            batchClock.isInHandoff = false;
             synchronized (lock) {
                 if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length == SEGMENT_BYTES) {
                     spareSegments.addLast(segment);

@@ -59,6 +59,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 new OpenSenders(Integer.getInteger("postrider.maxSenders", (int)
                         Math.min(Runtime.getRuntime().maxMemory() >> 13, 1 << 19))));
         singleMessages = new SingleMessageSender(router, bufferLimitBytes);
+        router.getSendContext().reporter.messageCollector = services.queue()::drainSegments;
     }
 
     /** Connects with the addresses and credentials in {@code clusterFile}, and returns once a node has responded. */
@@ -195,6 +196,11 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
             CompletableFuture<Void> sendersClosed = services.openSenders().closeSenders();
             awaitResult(getRunner().runCall("close", CallOptions.DEFAULT, singleMessages::close));
             awaitResult(sendersClosed);
+            awaitResult(getRunner()
+                    .<Void>runCall(
+                            "close",
+                            CallOptions.DEFAULT,
+                            call -> router.getSendContext().reporter.close(() -> call.complete(null))));
         } finally {
             abort();
         }

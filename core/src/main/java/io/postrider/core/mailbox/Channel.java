@@ -1,7 +1,7 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ClientId;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one sender's messages to one mailbox. */
@@ -11,8 +11,8 @@ public final class Channel {
     /** A closed channel remains until its traffic has left the statistics, or for a named sender to keep its numbering. */
     public boolean closed;
 
-    /** The node that received the sender's last HTTP request, if any. */
-    public @Nullable NodeInfo gateway;
+    /** The client that sent the last message. An outbox has none. */
+    public @Nullable ClientId client;
 
     /** Set when the channel is added. */
     @Nullable
@@ -28,8 +28,8 @@ public final class Channel {
     private long earlierSweptSequence;
     private int idleMinutes;
 
-    /** The low bits of the last sequence number at the arrival or restore. Not replicated. */
-    private int loadedSequence = -1;
+    /** The low bits of the last sequence number when the client was found to be gone. Not replicated. */
+    private int abandonedSequence = -1;
 
     /** The stored form. */
     public record Image(
@@ -40,7 +40,7 @@ public final class Channel {
             long earlierSweptSequence,
             int idleMinutes,
             boolean closed,
-            @Nullable NodeInfo gateway) {}
+            @Nullable ClientId client) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -55,8 +55,7 @@ public final class Channel {
 
     Channel(Image image, Interner interner) {
         this(image.id(), interner.internSender(image.sender()), image.lastSequence());
-        gateway = image.gateway() == null ? null : interner.internNode(image.gateway());
-        loadedSequence = (int) image.lastSequence();
+        client = image.client() == null ? null : interner.internClient(image.client());
         sweptSequence = image.sweptSequence();
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
@@ -81,11 +80,17 @@ public final class Channel {
                 earlierSweptSequence,
                 idleMinutes,
                 closed,
-                gateway);
+                client);
     }
 
-    public boolean hasMessageSinceLoad() {
-        return (int) getLastSequence() != loadedSequence;
+    /** Returns the client if it may have undelivered messages. */
+    public @Nullable ClientId getLiveClient() {
+        return closed || (int) getLastSequence() == abandonedSequence ? null : client;
+    }
+
+    /** Treats the client as gone until its next message. */
+    public void ignoreClient() {
+        abandonedSequence = (int) getLastSequence();
     }
 
     public int getIdleMinutes() {

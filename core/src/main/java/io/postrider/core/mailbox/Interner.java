@@ -1,11 +1,11 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ClientId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -71,8 +71,8 @@ public final class Interner {
                         identity.owner().intern()));
     }
 
-    public NodeInfo internNode(NodeInfo node) {
-        return internValue(node, () -> node);
+    public ClientId internClient(ClientId client) {
+        return internValue(client, () -> client);
     }
 
     /** Drops the entries that were not used since the previous call. */

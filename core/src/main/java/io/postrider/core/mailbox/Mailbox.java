@@ -46,7 +46,8 @@ public final class Mailbox extends MailboxHotFields {
     /** Lets senders follow the last moves before timers expire. */
     public @Nullable TimerHold moveHold;
 
-    public List<PreviousShard> previousShards = List.of();
+    /** The shortest delay of a single expiration that a message handler has requested, or 0 if none has. */
+    public long shortestTimeoutMs;
 
     public @Nullable String controller;
     /** The {@link SpecHash} of the creation, or 0 if it is unknown. */

@@ -71,7 +71,7 @@ public final class MailboxAssembler {
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
         mailbox.clockOffsetMs = header.clockOffsetMs();
         mailbox.moveHold = header.moveHold();
-        mailbox.previousShards = List.copyOf(header.previousShards());
+        mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();

@@ -29,6 +29,15 @@ public abstract class MailboxExecution extends Inbox {
     /** Replaces {@link Mailbox#moveHold} once the leader has refused messages. */
     public @Nullable TimerHold refusalHold;
 
+    // The last Silence that a message ended, and that message's offset. silenceMs is 0 if there is none. These are
+    // plain
+    // fields because an object for each would survive collections.
+    public int silenceMs;
+    public int silenceChannelId;
+    public long silenceSequence;
+    public long silenceOffset;
+    public long silenceEndMs;
+
     /** The last snapshot of this replica that needs nothing more from this mailbox. */
     public int snapshotNumber;
 

@@ -40,7 +40,7 @@ public sealed interface MailboxPart {
             long clockOffsetMs,
             @Nullable TimerHold moveHold,
             List<Long> recoveryOffsets,
-            List<PreviousShard> previousShards,
+            long shortestTimeoutMs,
             @Nullable ReleasedMessages released,
             long lastMessageAtMs,
             long missedMessageCount)

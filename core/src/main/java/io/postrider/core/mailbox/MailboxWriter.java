@@ -124,7 +124,7 @@ public final class MailboxWriter {
                 mailbox.clockOffsetMs,
                 mailbox.moveHold,
                 mailbox.readerOffsets.recoveryOffsets(),
-                mailbox.previousShards,
+                mailbox.shortestTimeoutMs,
                 mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released,
                 mailbox.lastMessageAtMs,
                 mailbox.missedMessageCount));

@@ -21,6 +21,9 @@ public final class Route {
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
+    /** The silence of a sender upstream that a proposed send ends. Not replicated. */
+    public @Nullable Silence silence;
+
     /** The stored form, without the entries. */
     public record Image(
             String destination, long id, long destinationId, int channelId, long deliveredSequence, int idleMinutes) {}

@@ -96,6 +96,7 @@ final class ShardLeader implements ShardListener {
         for (Mailbox mailbox : leadership.state.getMailboxes()) {
             mailbox.scheduled = false;
             mailbox.watched = false;
+            mailbox.silenceMs = 0;
             mailbox.changeTracker = null;
             mailbox.discardPredictions();
             for (Group group : mailbox.groups) {
@@ -129,7 +130,8 @@ final class ShardLeader implements ShardListener {
 
     void onRequest(DataRequest request, Principal principal, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
-            case DataRequest.Append _, DataRequest.Execute _ -> Role.DEVICE;
+            case DataRequest.Append _, DataRequest.Execute _, DataRequest.PollQueries _, DataRequest.CloseClient _ ->
+                Role.DEVICE;
             case DataRequest.GetReport _, DataRequest.Reconcile _, DataRequest.ReclaimNames _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -141,6 +143,9 @@ final class ShardLeader implements ShardListener {
         switch (request) {
             case DataRequest.Append append -> appends.onAppend(append, principal, responder);
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
+            case DataRequest.PollQueries poll -> timers.clients.onPoll(poll, responder);
+            case DataRequest.CloseClient close -> timers.clients.onClose(close, responder);
+            case DataRequest.QueryClient query -> timers.clients.onQuery(query, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace _ ->
                 responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));
@@ -216,6 +221,7 @@ final class ShardLeader implements ShardListener {
             onGroupRemoved(group);
         }
         outboxes.onMailboxRemoved(mailbox);
+        timers.removeMailbox(mailbox);
         moves.onMailboxRemoved(mailbox);
         leadership.growth.onMailboxRemoved(mailbox);
         reporter.onMailboxRemoved(mailbox);

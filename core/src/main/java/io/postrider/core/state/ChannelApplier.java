@@ -3,9 +3,10 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -34,13 +35,15 @@ final class ChannelApplier {
         return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
     }
 
-    static void setGateway(ShardState state, Command.SetGateway command) {
-        NodeInfo gateway = state.interner.internNode(command.gateway());
-        for (Command.ChannelKey key : command.channels()) {
+    static void registerClient(ShardState state, Command.RegisterClient command) {
+        ClientId client = state.interner.internClient(command.registration().client());
+        for (ChannelKey key : command.registration().channels()) {
             Mailbox mailbox = state.findForUpdate(key.mailboxId());
             Channel channel = mailbox == null ? null : mailbox.channels.findById(key.channelId());
-            if (mailbox != null && channel != null) {
-                channel.gateway = gateway;
+            if (mailbox != null
+                    && channel != null
+                    && (command.device().isEmpty() || command.device().equals(channel.sender.owner()))) {
+                channel.client = client;
                 mailbox.recordChannelChange(channel.id);
             }
         }

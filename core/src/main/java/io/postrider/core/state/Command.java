@@ -219,11 +219,13 @@ public sealed interface Command {
             @Nullable Failure failure,
             boolean addsRoute) implements OutboxCommand {}
 
-    /** Records the node through which the HTTP requests of {@code channels} now arrive. */
+    /** Precedes the first messages of a client on its channels. {@code device} is as in {@link AppendRuns}. */
     @Tag(91)
-    record SetGateway(NodeInfo gateway, List<ChannelKey> channels) implements Command {}
+    record RegisterClient(DataRequest.Registration registration, String device) implements Command {}
 
-    record ChannelKey(long mailboxId, int channelId) {}
+    /** Lowers the mailbox's shortest timeout to {@code timeoutMs}. */
+    @Tag(92)
+    record RecordTimeout(long mailboxId, long timeoutMs) implements Command {}
 
     /** Frees the acknowledged messages that a mailbox keeps for its first group. */
     @Tag(90)

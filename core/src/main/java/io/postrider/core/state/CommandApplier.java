@@ -77,7 +77,8 @@ public final class CommandApplier {
             case Command.AdvanceClock _ -> {}
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
-            case Command.SetGateway gateway -> ChannelApplier.setGateway(state, gateway);
+            case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);
+            case Command.RecordTimeout timeout -> TimerApplier.recordTimeout(state, timeout);
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);

@@ -6,7 +6,6 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxAssembler;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.core.mailbox.PendingMove;
-import io.postrider.core.mailbox.PreviousShard;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
@@ -86,10 +85,7 @@ final class MoveApplier {
         if (mailbox != null && mailbox.isMoving(command.moveId())) {
             mailbox.clockOffsetMs += state.clockMs;
             mailbox.moveHold = command.hold();
-            if (command.hold() != null) {
-                mailbox.previousShards =
-                        new PreviousShard(state.shardId, mailbox.clockOffsetMs).appendTo(mailbox.previousShards);
-            }
+
             state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);
         }

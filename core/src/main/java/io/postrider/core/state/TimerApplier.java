@@ -30,6 +30,13 @@ final class TimerApplier {
         }
     }
 
+    static void recordTimeout(ShardState state, Command.RecordTimeout command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && (mailbox.shortestTimeoutMs == 0 || command.timeoutMs() < mailbox.shortestTimeoutMs)) {
+            mailbox.shortestTimeoutMs = command.timeoutMs();
+        }
+    }
+
     static void applyChange(Group group, TimerChange change) {
         if (change.isSet()) {
             group.putTimer(new Timer(change.name(), change.dueMs(), change.repeatMs(), 0, false));

@@ -30,6 +30,7 @@ import io.postrider.protocol.sending.SendContext;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.TopologySource;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,10 @@ public final class Router implements ClusterAccess {
         return sendContext;
     }
 
+    public Optional<Integer> findCachedShardId(String mailbox) {
+        return Optional.ofNullable(locator.getCachedLocation(mailbox)).map(MailboxLocation::shardId);
+    }
+
     /** Records a membership that may be newer than the catalog's. */
     public void learnMembership(Membership membership) {
         shards.learnMembership(membership);
@@ -116,7 +121,6 @@ public final class Router implements ClusterAccess {
      * Calls the loop of {@code node} that hosts {@code shardId}. The response may be {@code NotLeader}, and is an
      * {@code UNAVAILABLE} failure after a disconnect or {@code timeoutMs}.
      */
-    @Override
     public Cancellable callNode(
             NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
         return caller.callNode(node, shardId, request, timeoutMs, callback);
@@ -144,12 +148,6 @@ public final class Router implements ClusterAccess {
     public Cancellable execute(
             String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback) {
         return operations.executeByName(mailbox, mailboxId, requestId, operation, callback);
-    }
-
-    @Override
-    public Cancellable executeAt(
-            String mailbox, MailboxLocation location, Operation operation, OperationCallback callback) {
-        return operations.executeAt(mailbox, location, RequestId.NONE, operation, callback);
     }
 
     @Override

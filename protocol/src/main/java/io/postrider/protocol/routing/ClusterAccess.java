@@ -1,7 +1,5 @@
 package io.postrider.protocol.routing;
 
-import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
@@ -23,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterAccess {
     /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
     Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
-
-    /** Calls one node. The response is an {@code UNAVAILABLE} failure after a disconnect or {@code timeoutMs}. */
-    Cancellable callNode(NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback);
-
-    /** Like {@link #execute} without a request id, but tries the shard of {@code location} first. */
-    Cancellable executeAt(String mailbox, MailboxLocation location, Operation operation, OperationCallback callback);
 
     /** Returns whether the location of {@code mailbox} is cached and the leader there has responded recently. */
     boolean isConnectedTo(String mailbox);
@@ -63,6 +55,9 @@ public interface ClusterAccess {
     /** The sending end of a channel. The caller bounds its unacknowledged bytes. Cancelling it sends nothing. */
     interface OutboundChannel extends Cancellable {
         void send(byte[] body);
+
+        /** Declares that the next message ended a silence, not before {@code endMs} on the loop's monotonic clock. */
+        void markSilence(int durationMs, long endMs);
     }
 
     /** Observes an {@link OutboundChannel}. */

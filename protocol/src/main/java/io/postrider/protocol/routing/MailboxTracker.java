@@ -129,7 +129,7 @@ public abstract class MailboxTracker {
 
     /** Adopts {@code listed}, whose epoch is not higher, if it names another shard. Returns whether it did. */
     private boolean revertLocation(MailboxLocation listed) {
-        if (listed.shardId() == shardId || epoch == MailboxLocation.PINNED_EPOCH) {
+        if (listed.shardId() == shardId) {
             return false;
         }
         replaceLocation(listed);

@@ -199,7 +199,11 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
-            longHoldMs = request instanceof DataRequest.Execute execute ? execute.getLongHoldMs() : 0;
+            longHoldMs = switch (request) {
+                case DataRequest.Execute execute -> execute.getLongHoldMs();
+                case DataRequest.PollQueries _ -> DataRequest.PollQueries.HOLD_MS;
+                default -> 0;
+            };
 
             exchange = caller.openExchange(shardId, request, this::onResponse);
         }

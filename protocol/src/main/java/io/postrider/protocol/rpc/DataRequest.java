@@ -20,8 +20,9 @@ public sealed interface DataRequest extends Request {
      * @param waitMicros how long the sender has held the oldest of the messages
      * @param isUrgent whether the messages are repeated or flushed, and so must not wait for those of other senders
      * @param connectingShardIds the announced destinations of moves to which the sender has no connection yet
-     * @param gateway the node that has received the messages over HTTP, if any
-     * @param sentAfter a time on the leader's clock before which the application sent none of the messages, if that is known
+     * @param registrations the channels that have had no acknowledgement yet, whose owners may not know their clients
+     * @param sentAfter a time on the leader's clock before which this request was not created, if that is known
+     * @param silences the messages of {@code runs} that follow a pause of their channel
      */
     @Tag(1)
     record Append(
@@ -29,9 +30,35 @@ public sealed interface DataRequest extends Request {
             long waitMicros,
             boolean isUrgent,
             List<Integer> connectingShardIds,
-            @Nullable NodeInfo gateway,
-            DataResponse.@Nullable LeaderTime sentAfter)
+            List<Registration> registrations,
+            DataResponse.@Nullable LeaderTime sentAfter,
+            List<EndedSilence> silences)
             implements DataRequest {}
+
+    /** Names the client that answers for {@code channels}. */
+    record Registration(ClientId client, List<ChannelKey> channels) {}
+
+    /** The message {@code sequence} followed {@code durationMs} without a message, at most {@code ageMs} before the request. */
+    record EndedSilence(long mailboxId, int channelId, long sequence, int durationMs, long ageMs) {
+        public static final int MIN_DURATION_MS = 200;
+    }
+
+    /** Answers earlier queries, and waits for {@code SequenceQueries}. It also shows that the client is alive. */
+    @Tag(30)
+    record PollQueries(long clientKey, List<SequenceAnswer> answers) implements DataRequest {
+        public static final int HOLD_MS = 1000;
+    }
+
+    /** For each channel of a query, the last sequence that the application has sent, or 0 if all are acknowledged. */
+    record SequenceAnswer(long queryId, List<Long> sequences) {}
+
+    /** The client will send nothing more. Answered with {@code Done}. */
+    @Tag(31)
+    record CloseClient(long clientKey) implements DataRequest {}
+
+    /** Nodes only. Asks a client that polls this shard, and is answered with {@code ClientSequences}. */
+    @Tag(32)
+    record QueryClient(long clientKey, List<ChannelKey> channels) implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

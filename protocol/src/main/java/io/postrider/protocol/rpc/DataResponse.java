@@ -51,6 +51,18 @@ public sealed interface DataResponse extends Response {
     @Tag(18)
     record Gains(List<MoveGain> gains) implements DataResponse {}
 
+    @Tag(30)
+    record SequenceQueries(List<SequenceQuery> queries) implements DataResponse {}
+
+    record SequenceQuery(long id, List<ChannelKey> channels) {
+        /** JSON carries smaller numbers exactly. */
+        public static final long MAX_ID = 1L << 53;
+    }
+
+    /** The sequences of a {@link DataRequest.SequenceAnswer}, or none if the client has closed or timed out. */
+    @Tag(31)
+    record ClientSequences(List<Long> sequences) implements DataResponse {}
+
     /** What a shard holds of a mailbox. */
     enum Presence {
         SERVED,
@@ -86,6 +98,8 @@ public sealed interface DataResponse extends Response {
         DISK_FULL,
         /** The mailbox accepts again after a few milliseconds. */
         THROTTLED,
+        /** The run ends a silence, so an overdue timer may have to expire before it. */
+        TIMER_DUE,
         /** The run is saved, but the mailbox ignored its messages up to {@code lastSequence}, which it had before. */
         REPEATED
     }

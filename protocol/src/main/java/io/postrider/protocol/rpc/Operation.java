@@ -40,13 +40,12 @@ public sealed interface Operation {
     @Tag(4)
     record Locate() implements Read {}
 
-    /** Returns the {@code Delay} of messages that pass through the mailbox to {@code destination}. */
+    /**
+     * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent at the first attempt, and
+     * {@code destination} has accepted the resulting sends.
+     */
     @Tag(40)
-    record MeasureDelay(String destination, int maxUpstreamCount) implements Read {}
-
-    /** Returns the {@code Redirects} of the addressed shard, whether or not it hosts the mailbox. */
-    @Tag(90)
-    record ListRedirects() implements Read {}
+    record AwaitForwarding(String destination, int maxUpstreamCount, long maxIdleMinutes) implements Read {}
 
     /** Returns {@code Described}. */
     @Tag(5)

@@ -27,8 +27,7 @@ public sealed interface OperationResult
                 OperationResult.Messages,
                 OperationResult.DeadLetters,
                 OperationResult.Counted,
-                OperationResult.Delay,
-                OperationResult.Redirects,
+                OperationResult.Forwarded,
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
 
@@ -95,20 +94,13 @@ public sealed interface OperationResult
     @Tag(11)
     record DeadLetters(List<DeadLetter> deadLetters) implements OperationResult {}
 
-    /** How long the cluster may have delayed messages to a mailbox, and some mailboxes that have recently sent to it. */
+    /** Some mailboxes that have recently sent to the answering one. */
     @Tag(40)
-    record Delay(long delayMs, List<String> upstreamMailboxes) implements OperationResult {}
+    record Forwarded(List<String> upstreamMailboxes) implements OperationResult {}
 
     @Tag(12)
     record Counted(long count) implements OperationResult {}
 
     @Tag(13)
     record LogLines(List<LogLine> lines) implements OperationResult {}
-
-    /** How long a shard may have delayed all senders, and the channels of one mailbox that it has sent elsewhere. */
-    @Tag(90)
-    record Redirects(long delayMs, List<Redirect> redirects) implements OperationResult {}
-
-    /** The sender continues with {@code sequence}. */
-    record Redirect(int channelId, long sequence, long ageMs) {}
 }

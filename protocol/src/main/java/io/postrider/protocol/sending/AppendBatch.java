@@ -1,30 +1,56 @@
 package io.postrider.protocol.sending;
 
 import io.postrider.protocol.routing.ShardCall;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one append request, kept until its response tells each channel the outcome. */
 final class AppendBatch {
+    final List<DataRequest.EndedSilence> silences = new ArrayList<>();
+
+    private final Map<ClientId, List<ChannelKey>> unregisteredChannels = new LinkedHashMap<>();
+    private final long createdAtMs;
     private final List<Run> runs;
     private @Nullable ShardCall call;
 
     /** {@code byteCount} excludes the header of the run. */
     record Run(SendChannel channel, int attempt, long lastSequence, int messageCount, int byteCount) {}
 
-    AppendBatch(int capacity) {
+    AppendBatch(int capacity, long createdAtMs) {
+        this.createdAtMs = createdAtMs;
         runs = new ArrayList<>(capacity);
     }
 
     void addRun(Run run) {
         runs.add(run);
+    }
+
+    void addRegistration(ClientId client, ChannelKey channel) {
+        unregisteredChannels.computeIfAbsent(client, _ -> new ArrayList<>()).add(channel);
+    }
+
+    List<DataRequest.Registration> listRegistrations() {
+        List<DataRequest.Registration> registrations = new ArrayList<>();
+        unregisteredChannels.forEach(
+                (client, channels) -> registrations.add(new DataRequest.Registration(client, channels)));
+        return registrations;
+    }
+
+    void addSilence(long mailboxId, int channelId, PendingSilence silence) {
+        silences.add(new DataRequest.EndedSilence(
+                mailboxId, channelId, silence.sequence(), silence.durationMs(), createdAtMs - silence.endMs()));
     }
 
     int getRunCount() {

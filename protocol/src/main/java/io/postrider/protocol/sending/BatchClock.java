@@ -21,8 +21,10 @@ public final class BatchClock {
     /** The timers of an idle process can be this late. */
     private static final long TOLERATED_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** While a client passes messages of its producer threads to their channels, how long the oldest has waited. */
-    public long handoffWaitNs;
+    /** Whether a client is passing messages of its producer threads to their channels, and when the oldest was sent. */
+    public boolean isInHandoff;
+
+    public long handoffStartNs;
 
     private final EventLoop loop;
     private final int roundTripCount;
@@ -35,6 +37,11 @@ public final class BatchClock {
         this.loop = loop;
         roundTripCount = isClient ? CLIENT_ROUND_TRIP_COUNT : 1;
         phaseNs = loop.getNanoTime();
+    }
+
+    /** Returns a time before which the application did not send the message that a channel is being given. */
+    long getSendTimeNs() {
+        return isInHandoff ? handoffStartNs : loop.getNanoTime();
     }
 
     /** Returns the time until the next batch of the streams that have sent one since the previous call. */

@@ -8,6 +8,9 @@ import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.routing.MailboxTracker;
 import io.postrider.protocol.routing.OperationCall;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.MessageRun;
@@ -57,6 +60,15 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     /** The last message of any transmission whose outcome will never be known. */
     private long inDoubtSequence;
 
+    /** The client that answers for this channel, once that is determined. An outbox has none. */
+    private @Nullable ClientId client;
+
+    /** Whether the mailbox may not know {@link #client} yet. */
+    private boolean needsRegistration;
+
+    private long lastSendMs = Long.MIN_VALUE / 2;
+    private @Nullable PendingSilence lastSilence;
+
     private boolean paused = true;
     private boolean opened;
     private boolean closed;
@@ -71,6 +83,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         this.context = context;
         this.session = session;
         this.listener = listener;
+        needsRegistration = session != null;
         buffer = new MessageBuffer(context.blocks);
     }
 
@@ -111,12 +124,42 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         if (closed) {
             return;
         }
+        if (session != null) {
+            measureSilence();
+        }
         buffer.addMessage(body, offset, length);
         if (queuedShardId == NOT_QUEUED) {
-            enqueueIfReady(false);
+            enqueueIfReady();
         } else {
             context.getShardSender(queuedShardId).addReadyBytes(MESSAGE_OVERHEAD_BYTES + length);
         }
+    }
+
+    private void measureSilence() {
+        long nowMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
+        if (nowMs - lastSendMs >= DataRequest.EndedSilence.MIN_DURATION_MS && !context.reporter.isGateway) {
+            markSilence((int) Math.min(nowMs - lastSendMs, Integer.MAX_VALUE), nowMs);
+        }
+        lastSendMs = nowMs;
+    }
+
+    @Override
+    public void markSilence(int durationMs, long endMs) {
+        lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs);
+    }
+
+    /** Makes the mailbox's timers wait for {@code remoteClient}, or for this process if that is null. */
+    public void registerClient(@Nullable ClientId remoteClient) {
+        client = remoteClient;
+        needsRegistration = true;
+    }
+
+    ChannelKey getKey() {
+        return new ChannelKey(getMailboxId(), channelId);
+    }
+
+    long getLastSentSequence() {
+        return acknowledgedSequence + buffer.getMessageCount();
     }
 
     /** Sends the buffered messages without waiting for more. */
@@ -146,6 +189,9 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         endAttempt();
         closed = true;
         buffer.clear();
+        if (client != null) {
+            context.reporter.removeChannel(this);
+        }
         if (session != null) {
             session.removeChannel(this);
         }
@@ -197,8 +243,17 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;
+        if (needsRegistration) {
+            client = client != null ? client : context.reporter.addChannel(this, getShardId());
+            batch.addRegistration(client, getKey());
+        }
+        for (PendingSilence silence = lastSilence; silence != null; silence = silence.previous()) {
+            if (silence.sequence() >= firstSequence && silence.sequence() < firstSequence + messageCount) {
+                batch.addSilence(getMailboxId(), channelId, silence);
+            }
+        }
         if (getReadyBytes() > 0) {
-            joinQueue(true);
+            joinQueue();
         }
         return messageCount;
     }
@@ -225,6 +280,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     void onRunSaved(AppendBatch.Run run) {
         if (isCurrentAttempt(run.attempt())) {
             confirmLocation();
+            needsRegistration = false;
             retryCount = 0;
             windowBytes = Math.min(WINDOW_BYTES, windowBytes + run.byteCount());
             stallReason = null;
@@ -240,10 +296,13 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     private void acknowledgeMessages(int messageCount, int byteCount) {
         acknowledgedSequence += messageCount;
+        if (lastSilence != null && lastSilence.sequence() <= acknowledgedSequence) {
+            lastSilence = null;
+        }
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
         if (queuedShardId == NOT_QUEUED) {
-            enqueueIfReady(true);
+            enqueueIfReady();
         } else if (getReadyBytes() > previousReadyBytes) {
             context.getShardSender(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
         }
@@ -279,7 +338,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             }
             case DISK_FULL ->
                 retryOrFail(createFailure(ErrorCode.DISK_FULL, "is on a node whose disk is full"), this::onLocated);
-            case THROTTLED -> pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+            case THROTTLED, TIMER_DUE ->
+                pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
         }
     }
 
@@ -309,7 +369,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         endAttempt();
         paused = false;
         attemptStartSequence = acknowledgedSequence;
-        enqueueIfReady(true);
+        enqueueIfReady();
         if (retryCount == 0) {
             skipPacing();
         }
@@ -327,6 +387,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
                 opened = true;
                 channelId = state.channelId();
                 acknowledgedSequence = state.lastSequence();
+                lastSilence = PendingSilence.renumber(lastSilence, acknowledgedSequence);
                 retryCount = 0;
                 stallReason = null;
                 onLocated();
@@ -400,17 +461,17 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         return Math.min(buffer.getByteCount(), limitBytes) - buffer.getSentBytes();
     }
 
-    private void enqueueIfReady(boolean hasWaited) {
+    private void enqueueIfReady() {
         int readyBytes = getReadyBytes();
         if (queuedShardId == NOT_QUEUED && readyBytes > 0) {
-            joinQueue(hasWaited).addReadyBytes(MessageRun.HEADER_BYTES + readyBytes);
+            joinQueue().addReadyBytes(MessageRun.HEADER_BYTES + readyBytes);
         }
     }
 
-    private ShardSender joinQueue(boolean hasWaited) {
+    private ShardSender joinQueue() {
         queuedShardId = getShardId();
         ShardSender sender = context.getShardSender(queuedShardId);
-        sender.enqueueChannel(this, hasWaited);
+        sender.enqueueChannel(this);
         return sender;
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.protocol.sending;
 
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
@@ -17,7 +16,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** What all senders and channels of one event loop share. */
 public final class SendContext {
@@ -30,8 +28,7 @@ public final class SendContext {
     /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
     long prefetchResult;
 
-    /** The node whose HTTP requests these channels pass on, if any. Owners check it before timers expire. */
-    public @Nullable NodeInfo gateway;
+    public final SequenceReporter reporter;
 
     public final BatchClock batchClock;
     final SmallBatchLimiter smallBatches;
@@ -57,6 +54,7 @@ public final class SendContext {
         this.loop = loop;
         batchClock = new BatchClock(loop, isClient);
         smallBatches = new SmallBatchLimiter(loop, batchClock);
+        reporter = new SequenceReporter(loop, shards);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

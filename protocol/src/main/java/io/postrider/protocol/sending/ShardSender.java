@@ -36,6 +36,7 @@ final class ShardSender {
 
     private final SendContext context;
     private final int shardId;
+    private final LeaderClock leaderClock = new LeaderClock();
     private final Runnable admissionCallback = this::onAdmitted;
     private ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
     private final Map<AppendBatch, Integer> bytesByBatch = new LinkedHashMap<>();
@@ -51,11 +52,6 @@ final class ShardSender {
     /** When a batch last left no message behind. */
     private long lastCompleteBatchAtNs;
 
-    /** Whether a queued channel may have messages from before {@link #firstReadyAtNs}. */
-    private boolean hasEarlierMessages;
-
-    private DataResponse.@Nullable LeaderTime leaderTime;
-    private long leaderTimeReceivedAtNs;
     private long firstReadyAtNs;
     private long minRoundTripNs;
     private boolean urgent;
@@ -69,11 +65,10 @@ final class ShardSender {
         this.shardId = shardId;
     }
 
-    void enqueueChannel(SendChannel channel, boolean hasWaited) {
-        hasEarlierMessages = hasWaited || (hasEarlierMessages && !readyChannels.isEmpty());
+    void enqueueChannel(SendChannel channel) {
         readyChannels.add(channel);
         if (readyChannels.size() == 1) {
-            firstReadyAtNs = context.loop.getNanoTime() - context.batchClock.handoffWaitNs;
+            firstReadyAtNs = context.batchClock.getSendTimeNs();
             scheduleFlush();
         }
     }
@@ -181,20 +176,11 @@ final class ShardSender {
         });
     }
 
-    /** Extrapolates from the last response, which was sent before it was received. The result is thus never too late. */
-    private DataResponse.@Nullable LeaderTime findEarliestSendTime() {
-        return leaderTime == null || hasEarlierMessages
-                ? null
-                : new DataResponse.LeaderTime(
-                        leaderTime.term(),
-                        leaderTime.clockMs() + Math.floorDiv(firstReadyAtNs - leaderTimeReceivedAtNs, 1_000_000));
-    }
-
     private void sendBatch() {
-        DataResponse.LeaderTime sentAfter = findEarliestSendTime();
+        long nowMs = Math.floorDiv(context.loop.getNanoTime(), 1_000_000);
         long waitMicros = TimeUnit.NANOSECONDS.toMicros(context.loop.getNanoTime() - firstReadyAtNs);
         ByteWriter writer = context.resetBatchWriter();
-        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048));
+        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048), nowMs);
         int messageCount = 0;
         // The shard can answer a short first batch while the rest waits for the window to grow.
         boolean isFirstBatch = isIdle();
@@ -239,12 +225,17 @@ final class ShardSender {
         batch.setCall(context.shards.callShard(
                 shardId,
                 new DataRequest.Append(
-                        writer.toSlice(), waitMicros, isUrgent, connectingShardIds, context.gateway, sentAfter),
+                        writer.toSlice(),
+                        waitMicros,
+                        isUrgent,
+                        connectingShardIds,
+                        batch.listRegistrations(),
+                        leaderClock.estimateTime(nowMs),
+                        batch.silences),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
-                        leaderTime = appended.time();
-                        leaderTimeReceivedAtNs = context.loop.getNanoTime();
+                        leaderClock.recordTime(appended.time(), Math.ceilDiv(context.loop.getNanoTime(), 1_000_000));
                     }
                     minRoundTripNs =
                             BatchClock.updateRoundTripNs(minRoundTripNs, context.loop.getNanoTime() - sentAtNs);

@@ -8,6 +8,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -141,7 +142,11 @@ public final class ModelCluster implements Network {
             }
             Slice bytes = ResponseFrame.CODEC.encode(new ResponseFrame(frame.callId(), response));
             loop.schedule(
-                    response instanceof DataResponse.Appended ? appendDelayMs : 0,
+                    switch (response) {
+                        case DataResponse.Appended _ -> appendDelayMs;
+                        case DataResponse.SequenceQueries _ -> DataRequest.PollQueries.HOLD_MS;
+                        default -> 0;
+                    },
                     TimeUnit.MILLISECONDS,
                     () -> transmitFrame(() -> receiver.onFrame(this, bytes)));
         }

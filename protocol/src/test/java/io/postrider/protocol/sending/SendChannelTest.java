@@ -55,7 +55,7 @@ class SendChannelTest {
         mailboxes.forEach(mailbox -> mailbox.full = false);
         cluster.nodes.forEach(node -> node.frozen = node.crashed = false);
 
-        cluster.loop.runUntil(cluster.loop::isIdle);
+        waitUntilIdle();
 
         for (RecordingChannel channel : channels) {
             assertThat(channel.acknowledgedSequence).isEqualTo(channel.sentCount);
@@ -155,7 +155,7 @@ class SendChannelTest {
         cluster.nodes.get(1).frozen = true;
 
         assertThat(channel.sendAndAwait()).isLessThan(5000);
-        cluster.loop.runUntil(cluster.loop::isIdle);
+        waitUntilIdle();
     }
 
     @Test
@@ -230,11 +230,17 @@ class SendChannelTest {
         return cluster.loop.awaitResult(session);
     }
 
+    /** The reporter would poll for ever. */
+    private void waitUntilIdle() {
+        cluster.router.getSendContext().reporter.close(() -> {});
+        cluster.loop.runUntil(cluster.loop::isIdle);
+    }
+
     private RecordingChannel openWarmChannel(String mailbox, int nodeIndex) {
         cluster.shards.createMailbox(mailbox, getDataShard(nodeIndex));
         RecordingChannel channel = new RecordingChannel(createSession(), mailbox);
         channel.sendAndAwait();
-        cluster.loop.runUntil(cluster.loop::isIdle);
+        waitUntilIdle();
         cluster.requests.clear();
         return channel;
     }

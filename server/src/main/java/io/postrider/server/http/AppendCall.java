@@ -7,10 +7,14 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.sending.SendChannel;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the bodies of one HTTP item, and ends its call when the last is saved or the channel is refused. */
 final class AppendCall implements ClusterAccess.ChannelListener {
@@ -20,6 +24,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     private final Principal principal;
     private final long firstSequence;
     private final List<byte[]> bodies;
+    private final @Nullable ClientId client;
+    private final Map<Long, Silence> silences;
     private long savedSequence;
     private long ignoredCount;
     private boolean partlySaved;
@@ -34,27 +40,40 @@ final class AppendCall implements ClusterAccess.ChannelListener {
             long lastSequence,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ignoredCount) {}
 
+    record Silence(int durationMs, long endMs) {}
+
     AppendCall(
             Router router,
             Call<Saved> call,
             ChannelHandle handle,
             Principal principal,
             long firstSequence,
-            List<byte[]> bodies) {
+            List<byte[]> bodies,
+            @Nullable ClientId client,
+            Map<Long, Silence> silences) {
         this.router = router;
         this.call = call;
         this.handle = handle;
         this.principal = principal;
         this.firstSequence = firstSequence;
         this.bodies = bodies;
+        this.client = client;
+        this.silences = silences;
     }
 
     void sendBodies() {
-        ClusterAccess.OutboundChannel channel =
-                router.resumeChannel(handle.mailbox(), handle.mailboxId(), handle.channelId(), firstSequence, this);
+        SendChannel channel = SendChannel.resume(
+                router.getSendContext(), handle.mailbox(), handle.mailboxId(), handle.channelId(), firstSequence, this);
+        channel.registerClient(client);
         call.setAbortHandler(failure -> new PostriderException(failure, true));
         call.setStep(channel);
-        bodies.forEach(channel::send);
+        for (int index = 0; index < bodies.size(); index++) {
+            Silence silence = silences.isEmpty() ? null : silences.get(firstSequence + index);
+            if (silence != null) {
+                channel.markSilence(silence.durationMs(), silence.endMs());
+            }
+            channel.send(bodies.get(index));
+        }
     }
 
     /** Sends only if the mailbox confirms that the handle names the caller's channel. */

@@ -6,7 +6,6 @@ import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
@@ -20,10 +19,12 @@ final class Gateway extends ClusterClient {
     private final Router router;
     private final RequestValidator validator;
     private final NodeSample nodes;
+    private final GatewayClock clock;
 
-    Gateway(Router router, Limits limits, NodeInfo self) {
+    Gateway(Router router, Limits limits) {
         super(router);
-        router.getSendContext().gateway = self;
+        router.getSendContext().reporter.isGateway = true;
+        clock = new GatewayClock(router.getLoop());
         this.router = router;
         validator = new RequestValidator(limits, false);
         nodes = new NodeSample(router);
@@ -32,6 +33,10 @@ final class Gateway extends ClusterClient {
     /** The router may be used only inside {@link #runCall}. */
     Router getRouter() {
         return router;
+    }
+
+    GatewayClock getClock() {
+        return clock;
     }
 
     NodeSample getNodes() {

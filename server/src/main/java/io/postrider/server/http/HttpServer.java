@@ -57,7 +57,7 @@ public final class HttpServer implements Transport.HttpService {
             List<NodeInfo> seeds = new ArrayList<>(cluster.listSeedNodes());
             seeds.addFirst(self);
             Gateway gateway = CompletableFuture.supplyAsync(
-                            () -> new Gateway(Router.createForClient(loop, loop, seeds), cluster.limits(), self),
+                            () -> new Gateway(Router.createForClient(loop, loop, seeds), cluster.limits()),
                             loop::execute)
                     .join();
             RequestMemory memory =

@@ -5,6 +5,7 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.runtime.Principal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -51,6 +52,16 @@ record Parameters(Map<String, List<String>> query, JsonNode body, Principal prin
 
     long getInteger(String name, long minimum, long maximum, long defaultValue) {
         return contains(name) ? getInteger(name, minimum, maximum) : defaultValue;
+    }
+
+    /** Returns the objects of an optional array. */
+    List<Parameters> getItems(String name) {
+        if (body.hasNonNull(name) && !body.get(name).isArray()) {
+            throw createInvalidArgument(name + " must be an array");
+        }
+        List<Parameters> items = new ArrayList<>();
+        body.path(name).forEach(item -> items.add(new Parameters(Map.of(), item, principal)));
+        return items;
     }
 
     CallOptions getCallOptions() {

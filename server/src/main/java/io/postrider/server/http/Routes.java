@@ -30,6 +30,7 @@ final class Routes {
     private final Map<String, Map<String, Route>> routesByPath = new HashMap<>();
     private final Authenticator authenticator;
     private final NodeSample nodes;
+    private final GatewayClock clock;
 
     /** Reads its parameters and starts its calls. The supplier then waits for them, on a virtual thread. */
     private interface Endpoint {
@@ -46,11 +47,16 @@ final class Routes {
     Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, int maxRequestBytes) {
         authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
+        clock = gateway.getClock();
         addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> nodes.listNodes()::join);
         SendingEndpoints sending = new SendingEndpoints(gateway, new TokenSigner(cluster), maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
         addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
         addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
+
+        ClientEndpoints clients = new ClientEndpoints(gateway);
+        addRoute("POST", "/v1/clients/queries", Access.DEVICE, parameters -> clients.pollQueries(parameters)::join);
+        addRoute("DELETE", "/v1/clients", Access.DEVICE, parameters -> clients.closeClient(parameters)::join);
 
         SubscriptionEndpoints reading = new SubscriptionEndpoints(gateway);
         addRoute("POST", "/v1/subscriptions", Access.DEVICE, parameters -> reading.openSubscription(parameters)::join);
@@ -118,14 +124,18 @@ final class Routes {
     private void addRoute(String method, String path, Access access, Endpoint endpoint) {
         routesByPath
                 .computeIfAbsent(path, _ -> new TreeMap<>())
-                .put(method, new Route(access, access == Access.DEVICE ? addNodesHeader(endpoint) : endpoint));
+                .put(method, new Route(access, access == Access.DEVICE ? addHeaders(endpoint) : endpoint));
     }
 
-    private Endpoint addNodesHeader(Endpoint endpoint) {
+    private Endpoint addHeaders(Endpoint endpoint) {
         return parameters -> {
             Supplier<?> result = endpoint.start(parameters);
             return () -> Reply.ofJson(200, result.get())
-                    .withHeaders(Map.of("postrider-nodes", String.join(",", nodes.getAddresses())));
+                    .withHeaders(Map.of(
+                            "postrider-nodes",
+                            String.join(",", nodes.getAddresses()),
+                            "postrider-clock",
+                            clock.formatTime()));
         };
     }
 

@@ -3,6 +3,7 @@ package io.postrider.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
@@ -11,6 +12,8 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -21,7 +24,9 @@ import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
 import io.postrider.transport.TokenSigner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -36,7 +41,7 @@ final class SendingEndpoints {
 
     record OpenedSender(long generation, int maxRequestBytes) {}
 
-    record OpenedChannel(String channel, long lastSequence, long generation) {}
+    record OpenedChannel(String channel, long lastSequence, long generation, String channelId, String clientId) {}
 
     SendingEndpoints(Gateway gateway, TokenSigner signer, int maxRequestBytes) {
         this.gateway = gateway;
@@ -69,7 +74,12 @@ final class SendingEndpoints {
                     ChannelHandle handle = new ChannelHandle(
                                     mailbox, mailboxId, state.channelId(), sender, generation, "")
                             .withSignature(signer, principal);
-                    call.complete(new OpenedChannel(handle.formatText(), state.lastSequence(), generation));
+                    call.complete(new OpenedChannel(
+                            handle.formatText(),
+                            state.lastSequence(),
+                            generation,
+                            ClientEndpoints.formatChannelId(new ChannelKey(mailboxId, state.channelId())),
+                            createClientId(mailbox)));
                 });
             };
             if (givenGeneration == 0) {
@@ -97,15 +107,40 @@ final class SendingEndpoints {
                 parameters.principal().token() == null || handle.isSignedFor(signer, parameters.principal());
         long firstSequence = parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER);
         List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
+        ClientId client = parameters.contains("clientId") ? ClientEndpoints.parseClientId(parameters) : null;
+        Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
         return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
-            AppendCall append =
-                    new AppendCall(gateway.getRouter(), call, handle, parameters.principal(), firstSequence, bodies);
+            AppendCall append = new AppendCall(
+                    gateway.getRouter(), call, handle, parameters.principal(), firstSequence, bodies, client, silences);
             if (isTrusted) {
                 append.sendBodies();
             } else {
                 append.verifyAndSendBodies();
             }
         });
+    }
+
+    /** The call that has opened a channel to {@code mailbox} has cached its location. */
+    private String createClientId(String mailbox) {
+        Router router = gateway.getRouter();
+        return ClientEndpoints.formatClientId(
+                router.findCachedShardId(mailbox).orElse(ShardIds.FIRST_DATA_SHARD),
+                router.getLoop().getRandom().nextLong());
+    }
+
+    /** Returns the silences by the sequence that ended them, or none if their times are unknown. */
+    private Map<Long, AppendCall.Silence> parseSilences(Parameters parameters) {
+        Map<Long, AppendCall.Silence> silences = new HashMap<>();
+        for (Parameters item : parameters.getItems("silences")) {
+            long sequence = item.getInteger("sequence", 1, Parameters.MAX_INTEGER);
+            int durationMs =
+                    (int) Math.min(item.getInteger("durationMs", 0, Parameters.MAX_INTEGER), Integer.MAX_VALUE);
+            long ageMs = item.getInteger("ageMs", 0, Parameters.MAX_INTEGER);
+            gateway.getClock()
+                    .parseRequestTimeMs(parameters)
+                    .ifPresent(timeMs -> silences.put(sequence, new AppendCall.Silence(durationMs, timeMs - ageMs)));
+        }
+        return silences;
     }
 
     private void allocateGeneration(Call<?> call, String sender, LongConsumer callback) {

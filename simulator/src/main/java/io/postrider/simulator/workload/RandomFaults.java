@@ -46,7 +46,7 @@ public final class RandomFaults implements ClusterObserver {
     private final Map<SimulatedMachine, Runnable> diskImages = new HashMap<>();
     private final Set<SimulatedMachine> leavingMachines = new HashSet<>();
     private final List<SimulatedMachine> destroyedMachines = new ArrayList<>();
-    private final boolean affectsClientLinks;
+
     private SimulatedMachine target;
     private int entriesUntilFault;
 
@@ -59,12 +59,7 @@ public final class RandomFaults implements ClusterObserver {
     private @Nullable Runnable copyDisposal;
 
     public RandomFaults(SimulatedCluster cluster) {
-        this(cluster, true);
-    }
 
-    /** Without {@code affectsClientLinks}, a client loses frames only to a machine that is down. */
-    public RandomFaults(SimulatedCluster cluster, boolean affectsClientLinks) {
-        this.affectsClientLinks = affectsClientLinks;
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
         target = cluster.getMachines().getFirst();
@@ -80,9 +75,7 @@ public final class RandomFaults implements ClusterObserver {
                 "isolation",
                 4,
                 machine -> injectFault(
-                        affectsClientLinks
-                                ? () -> cluster.getNetwork().isolateHost(machine.getHost())
-                                : () -> separateServers(machine),
+                        () -> cluster.getNetwork().isolateHost(machine.getHost()),
                         cluster.getNetwork()::healPartitions));
         addFault(
                 "one-way partition",
@@ -283,10 +276,8 @@ public final class RandomFaults implements ClusterObserver {
     private void blockRandomLinks(SimulatedMachine machine) {
         boolean outbound = scheduler.drawChance(0.5);
         double probability = scheduler.drawElement(List.of(0.4, 1.0));
-        List<Host> hosts = affectsClientLinks
-                ? cluster.getNetwork().getHosts()
-                : cluster.getMachines().stream().map(SimulatedMachine::getHost).toList();
-        for (Host other : hosts) {
+
+        for (Host other : cluster.getNetwork().getHosts()) {
             if (other != machine.getHost() && scheduler.drawChance(probability)) {
                 Host source = outbound ? machine.getHost() : other;
                 Host destination = outbound ? other : machine.getHost();
@@ -297,9 +288,7 @@ public final class RandomFaults implements ClusterObserver {
     }
 
     private void degradeNetwork(double maxProbability) {
-        if (!affectsClientLinks) {
-            return;
-        }
+
         double[] probabilities = new double[6];
         Arrays.setAll(
                 probabilities,

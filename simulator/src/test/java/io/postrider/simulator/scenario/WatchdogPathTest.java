@@ -14,6 +14,7 @@ import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.HistoryListener;
@@ -22,11 +23,16 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R2 for delays on the way to a mailbox whose own shard has no fault, and for a silence that ends during a hold. */
@@ -40,7 +46,9 @@ class WatchdogPathTest {
     private SenderHistory device = scenario.openSender(null);
     private final Map<String, Long> durationsMs = new HashMap<>();
     private final List<SendStream> streams = new ArrayList<>();
+    private final Set<String> relays = new HashSet<>();
     private boolean isSending = true;
+    private boolean awaitsAcknowledgements;
     private int alarmCount;
 
     WatchdogPathTest() {
@@ -61,10 +69,12 @@ class WatchdogPathTest {
         startDevice(List.of(mailbox));
 
         gateway.pause();
+        device.client.process().pause();
         isSending = false;
         scheduler.runFor(5000);
         isSending = true;
         gateway.resume();
+        device.client.process().resume();
 
         assertAlarmsOnlyAfterSilence(1);
     }
@@ -75,6 +85,7 @@ class WatchdogPathTest {
         startDevice(List.of("rig"));
 
         gateway.cutPower();
+        device.client.process().kill();
         isSending = false;
         scheduler.runFor(TIMEOUT_MS + 7500);
 
@@ -84,6 +95,7 @@ class WatchdogPathTest {
     @Test
     void backlogThatPassesThroughTwoRelaysRaisesNoAlarm() {
         scenario.createMailbox("near/rig", scenario.getMachine(1), "relay");
+        relays.add("near/rig");
         startDevice(List.of("far/near/rig"));
 
         durationsMs.putAll(Map.of("far/near/rig", 900L, "near/rig", 900L));
@@ -91,6 +103,8 @@ class WatchdogPathTest {
         durationsMs.remove("far/near/rig");
         scheduler.runFor(5000);
         durationsMs.clear();
+        // A task that has started keeps its duration, which is up to 900 ms for each waiting message.
+        scenario.waitUntilHandled("near/rig");
 
         assertAlarmsOnlyAfterSilence(1);
     }
@@ -156,13 +170,135 @@ class WatchdogPathTest {
         assertThat(alarmCount).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "relay/rig", "far/near/rig"})
+    void lostFramesOfTheDeviceRaiseNoAlarm(String mailbox) {
+        startDevice(List.of(mailbox));
+        cluster.getNetwork().isolateHost(device.client.host());
+        scheduler.runFor(4000);
+        cluster.getNetwork().healPartitions();
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void relayThatIsUnreachableForAMinuteRaisesNoAlarm() {
+        startDevice(List.of("relay/rig"));
+        scenario.moveMailbox("relay/rig", scenario.getMachine(1));
+        int shardId = scenario.history.findMailbox("relay/rig").shardId;
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
+                type != FrameType.REQUEST || RequestFrame.CODEC.decode(frame).shardId() != shardId;
+        cluster.getNetwork().addFilter(filter);
+        scheduler.runFor(60_000);
+        cluster.getNetwork().removeFilter(filter);
+        scheduler.runFor(10_000);
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void oldestOfManyChannelsRaisesNoAlarm() {
+        startDevice(List.of("rig"));
+        SimulatedClient client = cluster.addClient(Role.DEVICE);
+        List<SenderHistory> senders = IntStream.range(0, 1100)
+                .mapToObj(_ -> scenario.history.openSender(client, null))
+                .toList();
+        cluster.waitUntil("the senders are open", () -> senders.stream().allMatch(SenderHistory::isOpen));
+        senders.forEach(sender -> sender.getStream("rig"));
+        scheduler.runFor(500);
+        cluster.getNetwork().isolateHost(device.client.host());
+        scheduler.runFor(2000);
+        cluster.getNetwork().healPartitions();
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    /** The gap between two of its messages is as long as the outage. */
+    @Test
+    void deviceThatAwaitsEachAcknowledgementRaisesNoAlarm() {
+        awaitsAcknowledgements = true;
+        startDevice(List.of("rig"));
+        cluster.getMachines().forEach(SimulatedMachine::pause);
+        scheduler.runFor(3000);
+        cluster.getMachines().forEach(SimulatedMachine::resume);
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void endedClientRaisesAlarm(boolean isClosed) {
+        startDevice(List.of("rig"));
+        isSending = false;
+        if (isClosed) {
+            device.client.router().getSendContext().reporter.close(device.client::kill);
+        } else {
+            device.client.kill();
+        }
+        scheduler.runFor(isClosed ? TIMEOUT_MS + 100 : 6300);
+
+        assertThat(alarmCount).isOne();
+    }
+
+    enum Delay {
+        FROZEN_DEVICE,
+        RESTARTED_DEVICE,
+        PAUSE,
+        MOVE
+    }
+
+    static Stream<Arguments> listDelaysAndPaths() {
+        return Stream.of(Delay.values())
+                .flatMap(delay -> Stream.of("rig", "far/near/rig").map(mailbox -> Arguments.of(delay, mailbox)));
+    }
+
+    /** A second device keeps sending to the same mailbox. */
+    @ParameterizedTest
+    @MethodSource("listDelaysAndPaths")
+    void silenceThatEndsWhileTimersWaitRaisesAlarm(Delay delay, String mailbox) {
+        SendStream other = scenario.openStream("rig");
+        scenario.startTraffic(other, SEND_PERIOD_MS * 1000);
+        startDevice(List.of(mailbox));
+        isSending = false;
+        scheduler.runFor(50);
+        scenario.waitUntilHandled("*");
+
+        switch (delay) {
+            case FROZEN_DEVICE -> device.client.process().pause();
+            case RESTARTED_DEVICE -> {
+                device.client.kill();
+                device = scenario.openSender(null);
+                streams.set(0, device.getStream(mailbox));
+            }
+            case PAUSE, MOVE -> {
+                cluster.getMachines().forEach(SimulatedMachine::pause);
+                scheduler.runFor(300);
+                cluster.getMachines().forEach(SimulatedMachine::resume);
+            }
+        }
+        if (delay == Delay.MOVE) {
+            scenario.moveMailbox("rig", scenario.getMachine(1));
+        }
+        scheduler.runFor(TIMEOUT_MS + 200);
+        assertThat(alarmCount).isZero();
+        device.client.process().resume();
+        isSending = true;
+        scheduler.runFor(1000);
+        assertThat(other.getUnansweredCount()).isLessThan(2);
+        scheduler.runFor(10_000);
+
+        assertThat(alarmCount).isOne();
+        scenario.waitUntilAnswered(streams.getFirst());
+        isSending = false;
+        scenario.finishAndCheck();
+    }
+
     /** The device's client acts as the HTTP endpoint of the returned machine. */
     private SimulatedMachine useGateway() {
         SimulatedMachine machine = scenario.getMachine(2);
         device = scenario.history.openSender(cluster.addClient(Role.OPERATOR), null);
         cluster.waitUntil("the sender is open", device::isOpen);
-        device.client.router().getSendContext().gateway =
-                machine.getNodes().getFirst().getInfo();
+        device.client.router().getSendContext().reporter.isGateway = true;
         return machine;
     }
 
@@ -171,8 +307,10 @@ class WatchdogPathTest {
             sendMessages();
         }
         for (String mailbox : mailboxes) {
-            if (mailbox.contains("/")) {
-                scenario.createMailbox(mailbox, scenario.getMachine(0), "relay");
+            for (String name = mailbox;
+                    name.contains("/") && relays.add(name);
+                    name = name.substring(name.indexOf('/') + 1)) {
+                scenario.createMailbox(name, scenario.getMachine(0), "relay");
             }
             streams.add(device.getStream(mailbox));
         }
@@ -180,7 +318,8 @@ class WatchdogPathTest {
     }
 
     private void sendMessages() {
-        if (isSending) {
+        if (isSending
+                && !(awaitsAcknowledgements && streams.stream().anyMatch(stream -> stream.getUnansweredCount() > 0))) {
             streams.forEach(stream -> stream.sendMessage(20));
         }
         scheduler.scheduleMs(SEND_PERIOD_MS, this::sendMessages);

@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * R2: a fault of the cluster does not make a working device look silent, and a silent one still raises an alarm.
@@ -68,7 +70,7 @@ class WatchdogTest {
     }
 
     private void checkAlarms(Fault fault, int relayCount) {
-        for (long seed = 1; seed <= Long.getLong("watchdog.seedCount", 2); seed++) {
+        for (long seed : listSeeds().toArray()) {
             startDevices(seed, relayCount);
             // Short faults end without a failover.
             injectFault(
@@ -85,25 +87,29 @@ class WatchdogTest {
         }
     }
 
-    /** A device's own link is beyond R2, so the network loses only the frames of a partition between servers. */
-    @Test
-    void randomFaultsAndMovesRaiseNoAlarm() {
-        for (long seed = 1; seed <= Long.getLong("watchdog.seedCount", 2); seed++) {
-            startDevices(seed, seed % 2 == 0 ? 2 : 0);
-            RandomFaults faults = new RandomFaults(scenario.cluster, false);
-            for (int count = 0; count < 6; count++) {
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("watchdog.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("watchdog.seedCount", 2));
+    }
 
-                var _ = scenario.startMove("*", scenario.getMachine(count % 3));
-                faults.injectRandomFault();
-                scheduler.runFor(scheduler.drawLogUniform(100, 5000));
-            }
-            faults.stop();
-            scheduler.runFor(20_000);
-            assertThat(alarmedMailboxes).as("seed %d", seed).isEmpty();
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void randomFaultsAndMovesRaiseNoAlarm(long seed) {
+        startDevices(seed, seed % 2 == 0 ? 2 : 0);
+        RandomFaults faults = new RandomFaults(scenario.cluster);
+        for (int count = 0; count < 6; count++) {
 
-            scenario.stopTraffic();
-            scenario.cluster.waitUntil("each silent device has an alarm", () -> alarmedMailboxes.size() == deviceCount);
+            var _ = scenario.startMove("*", scenario.getMachine(count % 3));
+            faults.injectRandomFault();
+            scheduler.runFor(scheduler.drawLogUniform(100, 5000));
         }
+        faults.stop();
+        scheduler.runFor(20_000);
+        assertThat(alarmedMailboxes).as("seed %d", seed).isEmpty();
+
+        scenario.stopTraffic();
+        scenario.cluster.waitUntil("each silent device has an alarm", () -> alarmedMailboxes.size() == deviceCount);
+        scenario.finishAndCheck();
     }
 
     @Test

@@ -11,13 +11,15 @@ import io.postrider.core.shard.report.ShardReporter;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
@@ -29,6 +31,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -63,10 +66,14 @@ public final class AppendServer {
             Slice runs,
             Principal principal,
             boolean isUrgent,
-            List<Integer> connectingShardIds,
+            DataRequest.Append request,
             Consumer<Response> responder,
             long arrivalMs,
-            long arrivalNs) {}
+            long arrivalNs) {
+        String getDevice() {
+            return principal.role() == Role.DEVICE ? principal.getName() : "";
+        }
+    }
 
     public AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
@@ -79,8 +86,8 @@ public final class AppendServer {
 
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
         Slice runs = append.runs();
-        Consumer<Response> responder = response -> sender.accept(
-                response instanceof DataResponse.Appended appended ? completeResponse(runs, appended) : response);
+        Consumer<Response> responder = response ->
+                sender.accept(response instanceof DataResponse.Appended appended ? addTime(appended) : response);
         Failure failure = validateRuns(runs);
         if (failure != null) {
             responder.accept(failure);
@@ -91,15 +98,11 @@ public final class AppendServer {
         }
     }
 
-    private Response completeResponse(Slice runs, DataResponse.Appended appended) {
-        long nowMs = leadership.clock.getNowMs();
-        if (!appended.refusals().isEmpty()) {
-            scheduler.timers.redirects.addRedirects(runs, appended.refusals(), nowMs);
-        }
+    private Response addTime(DataResponse.Appended appended) {
         return new DataResponse.Appended(
                 appended.refusals(),
                 appended.destinationShardIds(),
-                new DataResponse.LeaderTime(leadership.term, nowMs));
+                new DataResponse.LeaderTime(leadership.term, leadership.clock.getNowMs()));
     }
 
     /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */
@@ -128,25 +131,19 @@ public final class AppendServer {
 
     private void enqueueBatch(
             Slice runs, DataRequest.Append append, Principal principal, Consumer<Response> responder) {
-        NodeInfo gateway = append.gateway();
-        DataResponse.LeaderTime sentAfter = append.sentAfter();
-        if (gateway != null && principal.role() != Role.DEVICE) {
-            scheduler.timers.senders.onGatewayBatch(gateway, runs);
-        } else if (sentAfter != null && sentAfter.term() == leadership.term && principal.role() != Role.NODE) {
-            scheduler.timers.expireTimersBefore(runs, principal, sentAfter.clockMs());
-        }
+
         Batch batch = new Batch(
                 runs,
                 principal,
                 append.isUrgent()
                         || principal.role() == Role.NODE
                         || runs.length() < append.runs().length(),
-                append.connectingShardIds(),
+                append,
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
         if (queuedBytes > MAX_QUEUED_BYTES) {
-            proposeExcept(batch, _ -> Reason.THROTTLED);
+            proposeExcept(batch, Set.of(), _ -> Reason.THROTTLED);
         } else {
             (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
             queuedBytes += runs.length();
@@ -186,14 +183,16 @@ public final class AppendServer {
             leadership.counters.stages.startWait(
                     isFromOutbox ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING, batch.arrivalNs());
             long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
+            Set<ChannelKey> deferred = scheduler.timers.gate.findDeferredChannels(batch.request(), batch.getDevice());
             if (leadership.log.isDiskFull()) {
-                proposeExcept(batch, _ -> Reason.DISK_FULL);
-            } else if (moves.throttledMailboxIds.isEmpty()
+                proposeExcept(batch, Set.of(), _ -> Reason.DISK_FULL);
+            } else if (deferred.isEmpty()
+                    && moves.throttledMailboxIds.isEmpty()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
                     && !hasMailbox(batch.runs(), this::hasDeparted)) {
                 proposeRuns(batch.runs(), batch, batch.responder());
             } else {
-                proposeExcept(batch, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
+                proposeExcept(batch, deferred, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
             }
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
@@ -247,7 +246,21 @@ public final class AppendServer {
         return moves.throttledMailboxIds.contains(mailboxId) ? Reason.THROTTLED : null;
     }
 
+    private boolean hasClient(ChannelKey key, ClientId client) {
+        Mailbox mailbox = leadership.state.findMailbox(key.mailboxId());
+        Channel channel = mailbox == null ? null : mailbox.channels.findById(key.channelId());
+        return channel != null && client.equals(channel.client);
+    }
+
     private void proposeRuns(Slice runs, Batch batch, Consumer<Response> responder) {
+        for (DataRequest.Registration registration : batch.request().registrations()) {
+            if (!registration.channels().stream().allMatch(key -> hasClient(key, registration.client()))) {
+                leadership.entries.proposeLazily(
+                        new Command.RegisterClient(registration, batch.getDevice()),
+                        16L * registration.channels().size());
+            }
+        }
+
         leadership.counters.acceptedBytes += runs.length();
         List<OutgoingMove> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
@@ -259,29 +272,33 @@ public final class AppendServer {
                         ? responder
                         : new MoveAnnouncement(leadership.state, moves, batchMoves, runs, responder));
         for (OutgoingMove move : batchMoves) {
-            move.streamWait.onBatchProposed(batch.connectingShardIds().contains(move.destinationShardId));
+            move.streamWait.onBatchProposed(batch.request().connectingShardIds().contains(move.destinationShardId));
         }
     }
 
-    /** Refuses the runs of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
-    private void proposeExcept(Batch batch, LongFunction<@Nullable Reason> findReason) {
+    /** Refuses the runs of {@code deferred} and of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
+    private void proposeExcept(Batch batch, Set<ChannelKey> deferred, LongFunction<@Nullable Reason> findReason) {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
         SplitBatch split = new SplitBatch(batch.responder());
         for (int position = batch.runs().offset(), runIndex = 0; position < end; runIndex++) {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
-            Reason reason = findReason.apply(mailboxId);
+            int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
+            Reason reason = !deferred.isEmpty() && deferred.contains(new ChannelKey(mailboxId, channelId))
+                    ? Reason.TIMER_DUE
+                    : findReason.apply(mailboxId);
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);
             if (reason == null) {
                 split.addRun(ADMITTED_PART, runIndex, array, position, runEnd);
             } else if (mailbox == null) {
                 split.addRefusal(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {
-                leadership.state.listener.onMessagesRefused(mailbox);
+                if (reason != Reason.TIMER_DUE) {
+                    leadership.state.listener.onMessagesRefused(mailbox);
+                }
                 // Applied state is committed, so this acknowledges a retransmission of saved messages.
-                Channel channel =
-                        mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
+                Channel channel = mailbox.channels.findById(channelId);
                 split.addRefusal(
                         new RunRefusal(runIndex, reason, channel == null ? 0 : channel.getLastSequence(), null));
             }

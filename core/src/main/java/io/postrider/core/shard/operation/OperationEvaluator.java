@@ -38,6 +38,7 @@ public final class OperationEvaluator {
     private final MoveDriver moves;
     private final CleanupDriver cleanup;
     private final CreationVerifier creations;
+    private final ForwardingWait forwarding;
 
     public OperationEvaluator(
             Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, CleanupDriver cleanup) {
@@ -47,6 +48,7 @@ public final class OperationEvaluator {
         this.cleanup = cleanup;
         state = leadership.state;
         creations = new CreationVerifier(leadership);
+        forwarding = new ForwardingWait(leadership, scheduler);
     }
 
     /** Accepted messages never change, so a deposed leader can return fewer of them but no wrong one. */
@@ -59,10 +61,7 @@ public final class OperationEvaluator {
 
     /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
     void evaluate(Item item) {
-        if (item.operation instanceof Operation.ListRedirects) {
-            item.finish(scheduler.timers.listRedirects(item.request.mailboxId()));
-            return;
-        }
+
         Mailbox mailbox = state.findMailbox(item.request.mailboxId());
         OperationResult result = item.isResponseFull()
                 ? requestRetry(item, leadership.context.loop().getNanoTime())
@@ -127,12 +126,7 @@ public final class OperationEvaluator {
             case Operation.GetChannel get -> readChannel(mailbox, get.sender());
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
-            case Operation.MeasureDelay query -> {
-                if (item.resumeToken == 0) {
-                    item.resumeToken = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
-                }
-                yield scheduler.timers.measureDelay(mailbox, query, item.resumeToken);
-            }
+            case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
             case Operation.Describe(boolean isDetailed) ->
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));

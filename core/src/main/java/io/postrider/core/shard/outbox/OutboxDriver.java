@@ -220,5 +220,6 @@ public final class OutboxDriver {
             route.sender.cancel();
         }
         route.sender = null;
+        route.silence = null;
     }
 }

@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
@@ -38,11 +39,6 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     private long sentSequence;
     private long acknowledgedSequence;
 
-    // One unacknowledged entry is timed. The entries before it were queued at or after earlierQueuedMs.
-    private long sampledSequence;
-    private long sampledQueuedMs;
-    private long earlierQueuedMs;
-
     private boolean confirmationRequested;
     private boolean blocked;
     private long firstRefusalMs = NEVER;
@@ -63,8 +59,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         unsent = new ArrayDeque<>(route.entries);
         sentSequence = route.deliveredSequence;
         acknowledgedSequence = sentSequence;
-        sampledSequence = sentSequence + 1;
-        sampledQueuedMs = leadership.state.clockMs;
+
         if (earlyOpening != null) {
             // A failure from before the commit is no reason for a dead letter.
             awaitChannel(earlyOpening, _ -> openChannel());
@@ -73,20 +68,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         inheritedSequence = inherited ? sentSequence : 0;
     }
 
-    /** Returns an upper bound for the age of the oldest unacknowledged entry. */
-    public long measureDelayMs() {
-        return acknowledgedSequence >= route.deliveredSequence + route.entries.size()
-                ? 0
-                : leadership.clock.getNowMs()
-                        - (acknowledgedSequence + 1 >= sampledSequence ? sampledQueuedMs : earlierQueuedMs);
-    }
-
     void addEntry(OutboxEntry entry) {
-        if (acknowledgedSequence >= sampledSequence) {
-            sampledSequence = route.deliveredSequence + route.entries.size();
-            earlierQueuedMs = sampledQueuedMs;
-            sampledQueuedMs = leadership.state.clockMs;
-        }
+
         if (channel != null
                 && !stopped
                 && opening == null
@@ -102,7 +85,11 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     /** Returns whether the destination's backlog is full, and has accepted nothing for several seconds. */
     public boolean isRefused() {
-        return !route.entries.isEmpty() && firstRefusalMs < leadership.getMonotonicMs() - MIN_REPORTED_REFUSAL_MS;
+        return isRefusedFor(MIN_REPORTED_REFUSAL_MS);
+    }
+
+    public boolean isRefusedFor(long durationMs) {
+        return !route.entries.isEmpty() && firstRefusalMs < leadership.getMonotonicMs() - durationMs;
     }
 
     @Override
@@ -197,6 +184,11 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void sendEntry(ClusterAccess.OutboundChannel destination, OutboxEntry entry) {
         sentSequence++;
+        Silence silence = route.silence;
+        if (silence != null && silence.sequence() == sentSequence) {
+            route.silence = null;
+            destination.markSilence(silence.durationMs(), leadership.clock.toMonotonicMs(silence.endMs()));
+        }
         destination.send(((Effect.Send) entry.effect()).body());
     }
 

@@ -222,7 +222,10 @@ public final class HandlerScheduler {
                             group,
                             task.handler.consumesEvent() ? Handler.MESSAGE : task.handler,
                             committed.briefcase(),
-                            effects);
+                            effects,
+                            task.handler != Handler.MESSAGE
+                                    || effects.isEmpty()
+                                    || timers.gate.forwardSilence(group.mailbox, task.firstOffset, effects));
                     changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
                 }
             }
@@ -260,7 +263,7 @@ public final class HandlerScheduler {
             if (expiring != null) {
                 timers.completeExpirations(group, task.timerNames.subList(0, runCount));
             }
-            otherEffects = timers.applyEffects(group, effects, nowMs);
+            otherEffects = timers.applyEffects(group, task.handler, effects, nowMs);
             refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
         }
         if (refusal != null) {
@@ -279,7 +282,11 @@ public final class HandlerScheduler {
     }
 
     private void proposeCommit(
-            Group group, Handler handler, @Nullable BriefcaseChange briefcase, List<Effect> effects) {
+            Group group,
+            Handler handler,
+            @Nullable BriefcaseChange briefcase,
+            List<Effect> effects,
+            boolean areSendsAdmitted) {
         group.proposedOffset = group.executedOffset;
         group.proposedFailureCount = 0;
         if (briefcase != null) {
@@ -297,7 +304,7 @@ public final class HandlerScheduler {
                 briefcase,
                 effects,
                 timerChanges,
-                outboxes.mayDeliverLocally(group.mailbox, effects));
+                areSendsAdmitted && outboxes.mayDeliverLocally(group.mailbox, effects));
         if (effects.isEmpty() && !group.mailbox.watched) {
             leadership.entries.proposeLazily(commit, byteCount);
         } else {

@@ -56,6 +56,10 @@ public final class ShardClock {
         return leadership.getMonotonicMs() + offsetMs;
     }
 
+    public long toMonotonicMs(long clockMs) {
+        return clockMs - offsetMs;
+    }
+
     public long getConfirmedMs() {
         return confirmedMs;
     }
@@ -67,6 +71,12 @@ public final class ShardClock {
     /** Returns the watermark that an entry would give if it applied at once. */
     public long predictWatermarkMs(long nowMs) {
         return hold.limitTime(Math.min(nowMs, Math.min(oldestQueuedMs, probeStartMs)));
+    }
+
+    /** Returns whether senders may still be catching up with a delay of this shard. */
+    public boolean isDelayed() {
+        long nowMs = getNowMs();
+        return predictWatermarkMs(nowMs) < nowMs - TOLERATED_DELAY_MS;
     }
 
     public TimerHold getHold() {

@@ -3,78 +3,89 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.state.Command;
-import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.codec.LittleEndian;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.rpc.MessageRun;
-import java.util.ArrayList;
-import java.util.List;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the delays between a mailbox and its devices: in their HTTP nodes, and in following the mailbox's moves. */
-public final class SenderWatermarks {
-    private static final int MAX_SCANNED_CHANNELS = 1024;
+/** Asks the clients of a mailbox for the last sequences that they have sent, and waits until it has accepted those. */
+final class SenderWatermarks extends WatermarkSource {
+    // These bound the cost of a mailbox with many senders and frequent timers.
+    private static final int CHANNELS_PER_MS = 50;
+    private static final int CLIENTS_PER_MS = 2;
 
-    private final Leadership leadership;
-    private final WatermarkCache<GatewayQuery> gateways;
-    private final WatermarkCache<RedirectQuery> redirects;
+    private static final int MIN_CHECK_INTERVAL_MS = 4;
 
-    SenderWatermarks(Leadership leadership, Consumer<Mailbox> listener) {
-        this.leadership = leadership;
-        gateways = new WatermarkCache<>(leadership, listener);
-        redirects = new WatermarkCache<>(leadership, listener);
+    private final ClientQueryBatcher queries;
+
+    SenderWatermarks(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener) {
+        super(leadership, gate, listener);
+        queries = new ClientQueryBatcher(leadership);
     }
 
-    /** Logs {@code gateway} for the channels of {@code runs} that have used another node so far. */
-    public void onGatewayBatch(NodeInfo gateway, Slice runs) {
-        gateways.discardPrediction(gateway.id());
-        List<Command.ChannelKey> changed = new ArrayList<>();
-        int end = runs.offset() + runs.length();
-        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
-            long mailboxId = LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID);
-            Mailbox mailbox = leadership.state.findMailbox(mailboxId);
-            Channel channel = mailbox == null
-                    ? null
-                    : mailbox.channels.findById(LittleEndian.getInt(runs.array(), position + MessageRun.CHANNEL_ID));
-            if (channel != null && !gateway.equals(channel.gateway)) {
-                changed.add(new Command.ChannelKey(mailboxId, channel.id));
+    @Override
+    boolean startQueries(Mailbox mailbox, Round round) {
+        Set<ClientId> clients = new HashSet<>();
+        for (Channel channel : mailbox.channels.asList()) {
+            ClientId client = channel.getLiveClient();
+            if (client != null && round.needsQuery(channel)) {
+                clients.add(client);
+                round.openQueryCount++;
+                new ChannelWait(round, new ChannelKey(mailbox.id, channel.id), client).querySequence();
             }
         }
-        if (!changed.isEmpty()) {
-            leadership.proposeLazily(new Command.SetGateway(gateway, changed));
-        }
+        round.intervalMs = mailbox.channels.asList().size() / CHANNELS_PER_MS + clients.size() / CLIENTS_PER_MS;
+        return !clients.isEmpty();
     }
 
-    /** Returns the watermark of the mailbox's devices, on the shard's clock. Starts queries if it has not passed {@code dueMs}. */
-    long requestWatermarkMs(Mailbox mailbox, long dueMs) {
-        long watermarkMs = Long.MAX_VALUE;
-        boolean awaitsSender = false;
-        List<Channel> channels = mailbox.channels.asList();
-        for (int index = Math.max(0, channels.size() - MAX_SCANNED_CHANNELS); index < channels.size(); index++) {
-            Channel channel = channels.get(index);
-            if (channel.closed || channel.getRecentMessageCount() == 0) {
-                continue;
-            }
-            awaitsSender |=
-                    !channel.hasMessageSinceLoad() && channel.sender.identity().kind() != SenderIdentity.Kind.OUTBOX;
-            NodeInfo gateway = channel.gateway;
-            if (gateway != null && gateway.id() != leadership.context.node().id()) {
-                watermarkMs = Math.min(
-                        watermarkMs,
-                        gateways.requestWatermarkMs(
-                                gateway.id(), mailbox, dueMs, _ -> new GatewayQuery(leadership, gateway)));
+    private final class ChannelWait {
+        private final Round round;
+        private final ChannelKey key;
+        private final ClientId client;
+        private long targetSequence = Long.MAX_VALUE;
+
+        /** The time for which the client has answered but not delivered, although this shard was not delayed. */
+        private long stalledMs;
+
+        ChannelWait(Round round, ChannelKey key, ClientId client) {
+            this.round = round;
+            this.key = key;
+            this.client = client;
+        }
+
+        void querySequence() {
+            queries.querySequence(client, key, sequence -> {
+                Channel channel = findChannel();
+                if (channel != null && sequence == ClientQueryBatcher.CLIENT_GONE && client.equals(channel.client)) {
+                    channel.ignoreClient();
+                }
+                targetSequence = Math.min(targetSequence, sequence);
+                checkSequence(MIN_CHECK_INTERVAL_MS);
+            });
+        }
+
+        /** Asks again after some checks, because the client may be gone or have discarded the messages. */
+        private void checkSequence(long intervalMs) {
+            Channel channel = findChannel();
+            if (channel == null
+                    || channel.getLastSequence() >= targetSequence
+                    || stalledMs > TimerDriver.MAX_STALL_MS
+                    || !round.isOpen()) {
+                if (--round.openQueryCount == 0) {
+                    round.finishRound();
+                }
+            } else if (intervalMs > TimerDriver.RETRY_DELAY_MS) {
+                querySequence();
+            } else {
+                stalledMs = leadership.clock.isDelayed() ? 0 : stalledMs + intervalMs;
+                leadership.schedule(intervalMs, () -> checkSequence(2 * intervalMs));
             }
         }
-        if (awaitsSender
-                && !mailbox.previousShards.isEmpty()
-                && mailbox.previousShards.getLast().isRecent(leadership.clock.getNowMs() + mailbox.clockOffsetMs)) {
-            watermarkMs = Math.min(
-                    watermarkMs,
-                    redirects.requestWatermarkMs(
-                            mailbox.id, mailbox, dueMs, _ -> new RedirectQuery(leadership, mailbox)));
+
+        private @Nullable Channel findChannel() {
+            return round.mailbox.channels.findById(key.channelId());
         }
-        return watermarkMs;
     }
 }

@@ -1,7 +1,6 @@
 package io.postrider.core.shard.timer;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
@@ -9,14 +8,9 @@ import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.state.Command;
-import io.postrider.protocol.codec.LittleEndian;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.rpc.MessageRun;
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +21,14 @@ import org.jspecify.annotations.Nullable;
  * the tick's event. A timer that a handler keeps postponing costs one check per delay, and no log entry.
  */
 public final class TimerDriver {
+    /** Timers stop waiting for a client or relay that responds but does not deliver for this long. */
+    public static final int MAX_STALL_MS = 30_000;
+
+    /** Timers stop waiting for a shard that does not respond for this long, because it may be lost for good. */
+    static final int MAX_OUTAGE_MS = 600_000;
+
+    static final int RETRY_DELAY_MS = 500;
+
     private static final int RESOLUTION_MS = 4;
     private static final int MIN_SLEEP_STEP_MS = 25;
 
@@ -36,19 +38,18 @@ public final class TimerDriver {
     /** The interval of ticks for a group that has yet to reach its last one. Each tick splits the tasks of all groups. */
     private static final int BACKLOG_TICK_INTERVAL_MS = 250;
 
-    /** A sender that needs longer is found by a {@link RedirectQuery}. */
+    /** Covers the senders that cannot be asked, because the mailbox has had no message from them yet. */
     private static final int MOVE_HOLD_MS = 250;
-
-    private static final int MAX_CHECKED_COUNT = 16;
 
     /** Exceeds the longest retry delay of a refused sender. */
     private static final long REFUSAL_HOLD_MS = 2 * Backoff.DEFAULT.maxDelayMs();
 
-    public final RedirectTable redirects = new RedirectTable();
-    public final SenderWatermarks senders;
+    public final ClientQueryServer clients;
+    public final SilenceGate gate;
 
     private final Leadership leadership;
     private final ShardClock clock;
+    private final SenderWatermarks senders;
     private final UpstreamWatermarks upstream;
     private final TimerQueue sleepingGroups = new TimerQueue();
 
@@ -62,23 +63,43 @@ public final class TimerDriver {
     public TimerDriver(Leadership leadership) {
         this.leadership = leadership;
         clock = leadership.clock;
-        upstream = new UpstreamWatermarks(leadership, this::proposeTicks);
-        senders = new SenderWatermarks(leadership, mailbox -> {
-            proposeTicks(mailbox);
-            if (mailbox.watched) {
-                leadership.state.listener.onMailboxChanged(mailbox);
-            }
-        });
+        clients = new ClientQueryServer(leadership);
+        gate = new SilenceGate(leadership, this::restartRounds);
+        senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged);
+        upstream = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged);
+    }
+
+    private void restartRounds(Mailbox mailbox) {
+        if (leadership.state.findMailbox(mailbox.id) == mailbox) {
+            senders.cancelRound(mailbox);
+            upstream.cancelRound(mailbox);
+            onWatermarkChanged(mailbox);
+        }
+    }
+
+    private void onWatermarkChanged(Mailbox mailbox) {
+        proposeTicks(mailbox);
+        if (mailbox.watched) {
+            leadership.state.listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    public void removeMailbox(Mailbox mailbox) {
+        gate.removeMailbox(mailbox);
+        senders.removeMailbox(mailbox);
+        upstream.removeMailbox(mailbox);
     }
 
     /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
-    public List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs) {
+    public List<Effect> applyEffects(Group group, Handler handler, List<Effect> effects, long nowMs) {
         clock.enablePauseChecks();
         List<Effect> otherEffects = List.of();
+        long timeoutMs = Long.MAX_VALUE;
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
             if (effect instanceof Effect.SetTimer timer) {
                 group.setLiveTimer(timer, nowMs);
+                timeoutMs = timer.repeat() ? timeoutMs : Math.clamp(timer.delayMs(), 1, timeoutMs);
                 scheduleGroup(group, nowMs + timer.delayMs());
             } else if (effect instanceof Effect.CancelTimer(String name)) {
                 group.getLiveTimers().cancelTimer(name);
@@ -86,6 +107,12 @@ public final class TimerDriver {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
             }
+        }
+        Mailbox mailbox = group.mailbox;
+        if (handler == Handler.MESSAGE
+                && timeoutMs != Long.MAX_VALUE
+                && (mailbox.shortestTimeoutMs == 0 || timeoutMs < mailbox.shortestTimeoutMs)) {
+            leadership.proposeLazily(new Command.RecordTimeout(mailbox.id, timeoutMs));
         }
         return otherEffects;
     }
@@ -135,63 +162,22 @@ public final class TimerDriver {
         return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
     }
 
-    /** Returns null while the delays of the mailbox's devices up to {@code requestMs}, on the mailbox's clock, are unknown. */
-    public OperationResult.@Nullable Delay measureDelay(Mailbox mailbox, Operation.MeasureDelay query, long requestMs) {
+    /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock, or keeps refusing it. */
+    public boolean awaitAcceptance(Mailbox mailbox, long timeMs) {
         long nowMs = clock.getNowMs();
-        long dueMs = Math.min(nowMs, requestMs - mailbox.clockOffsetMs);
-        if (dueMs >= senders.requestWatermarkMs(mailbox, dueMs)) {
-            return null;
+        long sentMs = Math.min(nowMs, timeMs - mailbox.clockOffsetMs);
+        if (mailbox.refusalHold != null
+                && !clock.isDelayed()
+                && nowMs - sentMs > MAX_STALL_MS
+                && mailbox.refusalHold.releaseMs() > nowMs + mailbox.clockOffsetMs) {
+            return true;
         }
-        return new OperationResult.Delay(
-                nowMs
-                        + mailbox.clockOffsetMs
-                        - limitWatermark(mailbox, clock.predictWatermarkMs(nowMs))
-                        + UpstreamWatermarks.measureForwardingDelayMs(leadership, mailbox, query.destination()),
-                UpstreamWatermarks.listUpstreamMailboxes(mailbox, query.maxUpstreamCount()));
-    }
 
-    public OperationResult.Redirects listRedirects(long mailboxId) {
-        long nowMs = clock.getNowMs();
-        return new OperationResult.Redirects(
-                nowMs - clock.predictWatermarkMs(nowMs), redirects.listRedirects(mailboxId, nowMs));
-    }
-
-    /** Keeps a hold from hiding a real silence: timers that were due before {@code runs} were sent expire ahead of them. */
-    public void expireTimersBefore(Slice runs, Principal principal, long sentAfterMs) {
-        if (dueGroups.getFirstWakeMs() > sentAfterMs
-                || clock.getWatermarkMs() > sentAfterMs - ShardClock.TOLERATED_DELAY_MS) {
-            return;
-        }
-        long timeMs = Math.min(sentAfterMs, clock.getNowMs());
-        byte[] array = runs.array();
-        for (int position = runs.offset();
-                position < runs.offset() + runs.length();
-                position = MessageRun.findEnd(array, position)) {
-            Mailbox mailbox =
-                    leadership.state.findMailbox(LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID));
-            if (mailbox == null) {
-                continue;
-            }
-            for (Group group : mailbox.groups) {
-                if (group.timerWakeMs <= timeMs
-                        && findDueMs(group) < timeMs
-                        && isOnlyPendingRun(mailbox, principal, array, position)) {
-                    logTick(group, timeMs + mailbox.clockOffsetMs);
-                }
-            }
-        }
-    }
-
-    /** Returns false if an earlier message, another sender's, or the reply to a recent send may still be on its way. */
-    private static boolean isOnlyPendingRun(Mailbox mailbox, Principal principal, byte[] array, int position) {
-        List<Channel> channels = mailbox.channels.asList();
-        Channel channel = mailbox.channels.findById(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID));
-        return channel != null
-                && channel.sender.owner().equals(principal.getName())
-                && channel.getLastSequence() + 1 == LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)
-                && channels.size() + mailbox.getRoutes().size() <= MAX_CHECKED_COUNT
-                && channels.stream().allMatch(other -> other.closed || other.id == channel.id)
-                && mailbox.getRoutes().stream().allMatch(route -> route.idleMinutes > 1);
+        // The caller applies the tolerance, so that it does not add up along a chain.
+        long dueMs = sentMs + ShardClock.TOLERATED_DELAY_MS - 1;
+        return senders.requestWatermarkMs(mailbox, dueMs) > dueMs
+                && limitWatermark(mailbox, clock.predictWatermarkMs(nowMs)) - mailbox.clockOffsetMs
+                        >= sentMs - ShardClock.TOLERATED_DELAY_MS;
     }
 
     public void onEntryApplied(long proposedMs) {
@@ -208,7 +194,7 @@ public final class TimerDriver {
     }
 
     /** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
-    private static long findDueMs(Group group) {
+    static long findDueMs(Group group) {
         LiveTimers timers = group.hasLiveTimers() ? group.getLiveTimers() : null;
         long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
@@ -311,7 +297,7 @@ public final class TimerDriver {
             if (dueMs >= upstreamMs) {
                 return;
             }
-            logTick(group, Math.min(tickMs, Math.min(upstreamMs, nowMs) + mailbox.clockOffsetMs));
+            logTick(group, Math.min(tickMs, upstreamMs + mailbox.clockOffsetMs));
         }
     }
 

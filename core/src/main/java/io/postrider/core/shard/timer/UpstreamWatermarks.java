@@ -1,27 +1,25 @@
 package io.postrider.core.shard.timer;
 
-import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Route;
-import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.shard.term.ShardClock;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
-/** Asks the mailboxes that forward messages to a mailbox whether the cluster has delayed them, before its timers expire. */
-final class UpstreamWatermarks {
+/** Waits until the mailboxes upstream have forwarded all that their clients had sent at the start of a round. */
+public final class UpstreamWatermarks extends WatermarkSource {
     private static final int MAX_QUERY_COUNT = 2048;
 
     /** The queries of a round that need no budget. */
@@ -31,60 +29,46 @@ final class UpstreamWatermarks {
     private static final int QUERIES_PER_MS = 4;
 
     private static final int MAX_BUDGET = 16 * MAX_QUERY_COUNT;
-    private static final int MIN_SCANNED_CHANNELS = 1024;
 
-    private final Leadership leadership;
-    private final WatermarkCache<Round> rounds;
     private long budget = MAX_BUDGET;
     private long budgetTimeMs;
 
-    /** The longest delay at each distance upstream, nearest first. */
-    private record Sample(long timeMs, LongArrayList delaysMs) {}
-
     private record Link(String source, String destination) {}
 
-    /** {@code listener} gets a mailbox whose queries have ended. */
-    UpstreamWatermarks(Leadership leadership, Consumer<Mailbox> listener) {
-        this.leadership = leadership;
-        rounds = new WatermarkCache<>(leadership, listener);
+    UpstreamWatermarks(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener) {
+        super(leadership, gate, listener);
     }
 
-    static List<String> listUpstreamMailboxes(Mailbox mailbox, int maxCount) {
-        int count = Math.clamp(maxCount, 0, MAX_QUERY_COUNT);
-        return mailbox.channels.asList().reversed().stream()
-                .limit(Math.max(MIN_SCANNED_CHANNELS, 2 * count))
-                .filter(channel -> channel.sender.identity().kind() == SenderIdentity.Kind.OUTBOX
-                        && channel.getRecentMessageCount() > 0)
-                .map(channel -> channel.sender.identity().name())
-                .filter(name -> !name.equals(mailbox.name))
-                .limit(count)
-                .toList();
+    public static List<String> listUpstreamMailboxes(Mailbox mailbox, Operation.AwaitForwarding operation) {
+        int maxCount = Math.clamp(operation.maxUpstreamCount(), 0, MAX_QUERY_COUNT);
+        return listSources(mailbox, operation.maxIdleMinutes(), _ -> true, maxCount);
     }
 
-    /** Returns how long messages have waited for the handlers of {@code relay}, and their sends for {@code destination}. */
-    static long measureForwardingDelayMs(Leadership leadership, Mailbox relay, String destination) {
-        long delayMs = 0;
-        for (Group group : relay.groups) {
-            // The effects of a commit that has not applied are not yet in the outbox.
-            long offset = group.proposedOffset > group.cursor ? group.proposedOffset - 1 : group.executedOffset;
-            if (group.error == null && offset >= relay.inbox.getFirstOffset() && offset < relay.inbox.getNextOffset()) {
-                delayMs = Math.max(
-                        delayMs,
-                        leadership.context.loop().getWallClockMs()
-                                - relay.inbox.readEvent(offset).acceptedAtMs());
+    private static List<String> listSources(
+            Mailbox mailbox, long maxIdleMinutes, Predicate<Channel> filter, int maxCount) {
+        List<String> names = new ArrayList<>();
+        List<Channel> channels = mailbox.channels.asList();
+        for (int index = channels.size() - 1; index >= 0 && names.size() < maxCount; index--) {
+            Channel channel = channels.get(index);
+            SenderIdentity sender = channel.sender.identity();
+            if (sender.kind() == SenderIdentity.Kind.OUTBOX
+                    && channel.getIdleMinutes() <= maxIdleMinutes
+                    && !sender.name().equals(mailbox.name)
+                    && filter.test(channel)) {
+                names.add(sender.name());
             }
         }
-        Route route = relay.outbox == null ? null : relay.outbox.findRoute(destination);
-        return delayMs + (route != null && route.sender instanceof RouteSender sender ? sender.measureDelayMs() : 0);
+        return names;
     }
 
-    /** Returns the watermark of the mailboxes upstream, on the shard's clock. Queries them if it has not passed {@code dueMs}. */
-    long requestWatermarkMs(Mailbox mailbox, long dueMs) {
-        return rounds.requestWatermarkMs(
-                mailbox.id,
-                mailbox,
-                dueMs,
-                previous -> listUpstreamMailboxes(mailbox, 1).isEmpty() ? null : new Round(mailbox, previous));
+    @Override
+    boolean startQueries(Mailbox mailbox, Round round) {
+        long maxIdleMinutes = TimeUnit.MILLISECONDS.toMinutes(TimerDriver.MAX_OUTAGE_MS + mailbox.shortestTimeoutMs);
+        List<String> sources = listSources(mailbox, maxIdleMinutes, round::needsQuery, Integer.MAX_VALUE);
+        if (!sources.isEmpty()) {
+            new Traversal(round, maxIdleMinutes).startTraversal(sources);
+        }
+        return !sources.isEmpty();
     }
 
     private long refillBudget() {
@@ -94,117 +78,111 @@ final class UpstreamWatermarks {
         return budget;
     }
 
-    /** One query of each mailbox upstream, in order of distance. */
-    private final class Round extends WatermarkQuery {
-        private final long earliestStartMs;
+    /**
+     * Awaits the links in order of distance, which discovers them. It then awaits those out of intermediate mailboxes again, in
+     * the direction of the messages, so that none can pass between two queries.
+     */
+    private final class Traversal {
+        private final Round round;
+        private final long maxIdleMinutes;
+        private final Map<String, List<String>> sourcesByName = new LinkedHashMap<>();
 
-        /** The results of this round and of the consecutive delayed ones before it. */
-        private final List<Sample> samples;
+        /** The links that have yet to be awaited. Those of one key are awaited together. */
+        private final TreeMap<Integer, List<Link>> stages = new TreeMap<>();
 
-        private final LongArrayList delaysMs = new LongArrayList(1);
-        private Set<String> visitedNames = new HashSet<>();
-        private List<Link> nextLinks = new ArrayList<>();
-        private long startMs;
+        private boolean isDiscovering = true;
+        private int indirectLinkCount;
         private int queryCount;
-        private int unansweredCount;
 
-        Round(Mailbox mailbox, @Nullable Round previous) {
-            super(UpstreamWatermarks.this.leadership);
-            // One mailbox must not use up the budget.
-            earliestStartMs = previous == null ? 0 : previous.startMs + previous.queryCount / QUERIES_PER_MS;
-            samples = previous == null ? new ArrayList<>() : previous.samples;
-            visitedNames.add(mailbox.name);
-            addLinks(listUpstreamMailboxes(mailbox, countAllowedQueries()), mailbox.name);
+        Traversal(Round round, long maxIdleMinutes) {
+            this.round = round;
+            this.maxIdleMinutes = maxIdleMinutes;
         }
 
-        @Override
-        void sendRequests() {
-            steps.add(leadership.schedule(Math.max(0, earliestStartMs - leadership.clock.getNowMs()), () -> {
-                startMs = leadership.clock.getNowMs();
-                queryNextLinks();
-            }));
+        void startTraversal(List<String> sources) {
+            round.steps.add(leadership.schedule(TimerDriver.MAX_OUTAGE_MS, round::finishRound));
+            sourcesByName.put(round.mailbox.name, sources);
+            sources.forEach(source -> addLink(0, source, round.mailbox.name));
+            startNextStage();
+        }
+
+        private void addLink(int stage, String source, String destination) {
+            stages.computeIfAbsent(stage, _ -> new ArrayList<>()).add(new Link(source, destination));
         }
 
         private int countAllowedQueries() {
-            return (int)
-                    Math.min(MAX_QUERY_COUNT - queryCount, Math.max(0, MIN_QUERY_COUNT - queryCount) + refillBudget());
+            return (int) Math.min(
+                    MAX_QUERY_COUNT - indirectLinkCount,
+                    Math.max(0, MIN_QUERY_COUNT - indirectLinkCount) + refillBudget());
         }
 
-        private void addLinks(List<String> sources, String destination) {
-            int maxQueryCount = queryCount + countAllowedQueries();
+        private void addSources(String destination, List<String> names) {
+            List<String> sources = names.stream()
+                    .filter(name -> !name.equals(round.mailbox.name))
+                    .limit(countAllowedQueries())
+                    .toList();
+            sourcesByName.put(destination, sources);
             for (String source : sources) {
-                if (queryCount < maxQueryCount && visitedNames.add(source)) {
-                    budget -= ++queryCount > MIN_QUERY_COUNT ? 1 : 0;
-                    nextLinks.add(new Link(source, destination));
-                }
+                budget -= ++indirectLinkCount > MIN_QUERY_COUNT ? 1 : 0;
+                addLink(0, source, destination);
             }
         }
 
-        private void queryNextLinks() {
-            List<Link> links = nextLinks;
-            nextLinks = new ArrayList<>();
-            unansweredCount = links.size();
-            delaysMs.add(0);
-            int maxSourceCount = Math.max(MIN_QUERY_COUNT, countAllowedQueries() / Math.max(1, links.size()));
-            Map<String, Operation> operations = new HashMap<>();
-            for (Link link : links) {
-                Operation operation = operations.computeIfAbsent(
-                        link.destination(), destination -> new Operation.MeasureDelay(destination, maxSourceCount));
-                steps.add(leadership.callMailbox(
-                        link.source(),
-                        0,
-                        RequestId.NONE,
-                        operation,
-                        (_, result) -> leadership.execute(() -> onResult(link.source(), result))));
+        private void startNextStage() {
+            if (stages.isEmpty() && isDiscovering) {
+                isDiscovering = false;
+                Map<String, Integer> depths = new HashMap<>();
+                sourcesByName.forEach((destination, sources) ->
+                        sources.forEach(source -> addLink(computeDepth(source, depths), source, destination)));
+                stages.remove(0);
             }
-        }
-
-        private void onResult(String source, OperationResult result) {
-            if (hasEnded) {
+            if (stages.isEmpty()) {
+                round.intervalMs = queryCount / QUERIES_PER_MS;
+                round.finishRound();
                 return;
             }
-            if (result instanceof OperationResult.Delay delay) {
-                delaysMs.push(Math.max(delaysMs.popLong(), delay.delayMs()));
-                addLinks(delay.upstreamMailboxes(), source);
+            List<Link> links = stages.pollFirstEntry().getValue();
+            round.openQueryCount = links.size();
+            queryCount += links.size();
+            int maxSourceCount = isDiscovering ? Math.max(MIN_QUERY_COUNT, countAllowedQueries() / links.size()) : 0;
+            Map<String, Operation> operations = new HashMap<>();
+            for (Link link : links) {
+                awaitLink(
+                        link.source(),
+                        operations.computeIfAbsent(
+                                link.destination(),
+                                name -> new Operation.AwaitForwarding(name, maxSourceCount, maxIdleMinutes)));
             }
-            if (--unansweredCount == 0) {
-                if (nextLinks.isEmpty()) {
-                    finishRound();
-                } else {
-                    queryNextLinks();
+        }
+
+        /** Returns the length of the longest path to {@code name}. A path ends where it would close a cycle. */
+        private int computeDepth(String name, Map<String, Integer> depths) {
+            Integer knownDepth = depths.putIfAbsent(name, 0);
+            if (knownDepth != null) {
+                return knownDepth;
+            }
+            int depth = 0;
+            for (String source : sourcesByName.getOrDefault(name, List.of())) {
+                depth = Math.max(depth, computeDepth(source, depths) + 1);
+            }
+            depths.put(name, depth);
+            return depth;
+        }
+
+        private void awaitLink(String source, Operation operation) {
+            round.steps.add(leadership.callMailbox(source, 0, RequestId.NONE, operation, (_, result) -> {
+                if (result instanceof Failure failure && failure.code().isRetryable()) {
+                    round.steps.add(
+                            leadership.schedule(TimerDriver.RETRY_DELAY_MS, () -> awaitLink(source, operation)));
+                    return;
                 }
-            }
-        }
-
-        private void finishRound() {
-            visitedNames = Set.of();
-            samples.removeIf(sample -> sample.timeMs() < startMs - WatermarkCache.MAX_DELAY_MS);
-            samples.add(new Sample(startMs, delaysMs));
-            long timeMs = startMs;
-            for (int distance = 0; distance < delaysMs.size(); distance++) {
-                timeMs = subtractDelay(timeMs, distance);
-            }
-            // The last message of a delay that has just ended may still be in transit.
-            long holdMs = samples.size() > 1 ? ShardClock.TOLERATED_DELAY_MS : 0;
-            if (timeMs < startMs) {
-                holdMs = RETRY_DELAY_MS;
-            } else {
-                samples.clear();
-            }
-            // An owner that was frozen answers before it has forwarded what waited for it.
-            long elapsedMs = leadership.clock.getNowMs() - startMs;
-            publishWatermark(timeMs, Math.max(holdMs, ShardClock.computeHoldMs(elapsedMs, elapsedMs)));
-        }
-
-        /** A message that left a relay at {@code timeMs} had met the delay of that time, which may since have ended. */
-        private long subtractDelay(long timeMs, int distance) {
-            LongArrayList sampledMs = samples.reversed().stream()
-                    .filter(sample -> sample.timeMs() <= timeMs)
-                    .findFirst()
-                    .orElse(samples.getFirst())
-                    .delaysMs();
-            long delayMs = distance < sampledMs.size() ? sampledMs.getLong(distance) : 0;
-            return delayMs < ShardClock.TOLERATED_DELAY_MS ? timeMs : timeMs - delayMs;
+                if (result instanceof OperationResult.Forwarded forwarded && !sourcesByName.containsKey(source)) {
+                    addSources(source, forwarded.upstreamMailboxes());
+                }
+                if (--round.openQueryCount == 0) {
+                    round.steps.add(leadership.schedule(0, this::startNextStage));
+                }
+            }));
         }
     }
 }

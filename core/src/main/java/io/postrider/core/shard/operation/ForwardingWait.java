@@ -1,0 +1,96 @@
+package io.postrider.core.shard.operation;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.shard.operation.HeldRequest.Item;
+import io.postrider.core.shard.outbox.RouteSender;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.TimerDriver;
+import io.postrider.core.shard.timer.UpstreamWatermarks;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates {@link Operation.AwaitForwarding} in three stages: acceptance, handling and delivery.
+ *
+ * <p>The resume token holds the stage, its start and its fixed target, so neither traffic nor a move or failover prolongs the wait.
+ */
+final class ForwardingWait {
+    private static final int STAGE_BITS = 2;
+    private static final int TARGET_SHIFT = STAGE_BITS + Short.SIZE;
+    private static final int SECONDS_MASK = 0xffff;
+
+    private static final int ACCEPTANCE = 1;
+    private static final int HANDLING = 2;
+    private static final int DELIVERY = 3;
+
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+
+    ForwardingWait(Leadership leadership, HandlerScheduler scheduler) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+    }
+
+    /** Returns null while the item must wait. */
+    @Nullable
+    OperationResult evaluateItem(Item item, Mailbox relay, Operation.AwaitForwarding operation) {
+        Route route = relay.outbox == null ? null : relay.outbox.findRoute(operation.destination());
+        if (getStage(item) == 0) {
+            startStage(item, relay, ACCEPTANCE, leadership.clock.getNowMs() + relay.clockOffsetMs);
+        }
+        if (getStage(item) == ACCEPTANCE && scheduler.timers.awaitAcceptance(relay, getTarget(item))) {
+            startStage(item, relay, HANDLING, relay.inbox.getNextOffset());
+        }
+        if (getStage(item) == HANDLING && (awaitHandlers(relay, getTarget(item)) || isStalled(item, relay))) {
+            startStage(item, relay, DELIVERY, route == null ? 0 : route.deliveredSequence + route.entries.size());
+        }
+        return getStage(item) == DELIVERY && (route == null || isDelivered(route, getTarget(item)))
+                ? new OperationResult.Forwarded(UpstreamWatermarks.listUpstreamMailboxes(relay, operation))
+                : null;
+    }
+
+    private boolean awaitHandlers(Mailbox relay, long targetOffset) {
+        long endOffset = Math.min(targetOffset, relay.inbox.getNextOffset());
+        boolean isHandled = true;
+        for (Group group : relay.groups) {
+            // Uncommitted runs have no sends, unless their commit is in flight.
+            long offset = group.proposedOffset > group.cursor ? group.cursor : group.executedOffset;
+            if (group.error == null && offset < endOffset) {
+                scheduler.requestCommit(group, endOffset);
+                isHandled = false;
+            }
+        }
+        return isHandled;
+    }
+
+    private boolean isStalled(Item item, Mailbox relay) {
+        short elapsedSeconds = (short) (getClockSeconds(relay) - (item.resumeToken >> STAGE_BITS));
+        return elapsedSeconds * 1000 > TimerDriver.MAX_STALL_MS && !leadership.clock.isDelayed();
+    }
+
+    private long getClockSeconds(Mailbox relay) {
+        return (leadership.clock.getNowMs() + relay.clockOffsetMs) / 1000;
+    }
+
+    private static boolean isDelivered(Route route, long sequence) {
+        return route.entries.isEmpty()
+                || route.deliveredSequence >= sequence
+                || (route.sender instanceof RouteSender sender && sender.isRefusedFor(TimerDriver.MAX_STALL_MS));
+    }
+
+    private void startStage(Item item, Mailbox relay, int stage, long target) {
+        item.resumeToken = (target << TARGET_SHIFT) | ((getClockSeconds(relay) & SECONDS_MASK) << STAGE_BITS) | stage;
+    }
+
+    private static int getStage(Item item) {
+        return (int) item.resumeToken & ((1 << STAGE_BITS) - 1);
+    }
+
+    private static long getTarget(Item item) {
+        return item.resumeToken >> TARGET_SHIFT;
+    }
+}

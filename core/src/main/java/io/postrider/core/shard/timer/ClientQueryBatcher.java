@@ -1,0 +1,98 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** Asks clients for the last sequences that they have sent, in one request at a time for each client. */
+final class ClientQueryBatcher {
+    /** Replaces the sequence if the client has closed or timed out. */
+    static final long CLIENT_GONE = -1;
+
+    private static final int REQUEST_INTERVAL_MS = 25;
+    private static final int MAX_REQUEST_CHANNELS = 8192;
+
+    private final Leadership leadership;
+
+    /** The waiting items of each client that has a request in flight, or has had one within the interval. */
+    private final Map<ClientId, List<Item>> queues = new HashMap<>();
+
+    private record Item(ChannelKey channel, LongConsumer callback) {}
+
+    ClientQueryBatcher(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    /** {@code callback} later gets a sequence that the client has read after this call. */
+    void querySequence(ClientId client, ChannelKey channel, LongConsumer callback) {
+        List<Item> queue = queues.get(client);
+        if (queue == null) {
+            List<Item> newQueue = new ArrayList<>();
+            queues.put(client, newQueue);
+            leadership.execute(() -> sendNextRequest(client, newQueue));
+            queue = newQueue;
+        }
+        queue.add(new Item(channel, callback));
+    }
+
+    private void sendNextRequest(ClientId client, List<Item> queue) {
+        if (queue.isEmpty()) {
+            queues.remove(client);
+        } else {
+            new Request(client, queue).sendRequest();
+        }
+    }
+
+    private final class Request {
+        private final long startMs = leadership.clock.getNowMs();
+        private final ClientId client;
+        private final List<Item> queue;
+        private final List<Item> items;
+        private Cancellable call = Cancellable.NONE;
+        private final Cancellable timeout;
+
+        Request(ClientId client, List<Item> queue) {
+            this.client = client;
+            this.queue = queue;
+            List<Item> first = queue.subList(0, Math.min(queue.size(), MAX_REQUEST_CHANNELS));
+            items = List.copyOf(first);
+            first.clear();
+            timeout = leadership.schedule(TimerDriver.MAX_OUTAGE_MS, () -> finishRequest(List.of()));
+        }
+
+        void sendRequest() {
+            List<ChannelKey> channels = items.stream().map(Item::channel).toList();
+            call = leadership.callShard(
+                    client.shardId(), new DataRequest.QueryClient(client.key(), channels), response -> {
+                        if (!(response instanceof DataResponse.ClientSequences(List<Long> sequences))) {
+                            call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
+                        } else if (client.isGateway() && !sequences.isEmpty()) {
+                            // A gateway that was paused answers before it has read the requests that waited for it.
+                            long elapsedMs = leadership.clock.getNowMs() - startMs;
+                            call = leadership.schedule(
+                                    ShardClock.computeHoldMs(elapsedMs, elapsedMs), () -> finishRequest(sequences));
+                        } else {
+                            finishRequest(sequences);
+                        }
+                    });
+        }
+
+        private void finishRequest(List<Long> sequences) {
+            call.cancel();
+            timeout.cancel();
+            leadership.schedule(REQUEST_INTERVAL_MS, () -> sendNextRequest(client, queue));
+            for (int index = 0; index < items.size(); index++) {
+                items.get(index).callback().accept(index < sequences.size() ? sequences.get(index) : CLIENT_GONE);
+            }
+        }
+    }
+}

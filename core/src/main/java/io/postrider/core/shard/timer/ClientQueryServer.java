@@ -1,0 +1,132 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Response;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the queries of mailboxes' owners to the clients that poll this shard, and decides when a client is gone.
+ *
+ * <p>It counts time in checks, so a pause of this node does not count against a client.
+ */
+public final class ClientQueryServer {
+    private static final int CHECK_INTERVAL_MS = 250;
+
+    /** Includes the hold of the last poll. */
+    private static final int CLIENT_TIMEOUT_MS = 6000;
+
+    private static final Response CLIENT_GONE = new DataResponse.ClientSequences(List.of());
+
+    private final Leadership leadership;
+    private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private long elapsedMs;
+    private boolean isCheckScheduled;
+
+    private record Query(DataResponse.SequenceQuery content, long startMs, Consumer<Response> responder) {}
+
+    private static final class Client {
+        final Map<Long, Query> queries = new LinkedHashMap<>();
+
+        @Nullable
+        Consumer<Response> poll;
+
+        long lastPollMs;
+        boolean isClosed;
+
+        void answerPoll() {
+            if (poll != null) {
+                poll.accept(new DataResponse.SequenceQueries(
+                        queries.values().stream().map(Query::content).toList()));
+                poll = null;
+            }
+        }
+
+        void failQueries() {
+            queries.values().forEach(query -> query.responder().accept(CLIENT_GONE));
+            queries.clear();
+        }
+    }
+
+    ClientQueryServer(Leadership leadership) {
+        this.leadership = leadership;
+        scheduleCheck();
+    }
+
+    public void onPoll(DataRequest.PollQueries request, Consumer<Response> responder) {
+        Client client = getOrCreateClient(request.clientKey());
+        for (DataRequest.SequenceAnswer answer : request.answers()) {
+            Query query = client.queries.remove(answer.queryId());
+            if (query != null) {
+                query.responder().accept(new DataResponse.ClientSequences(answer.sequences()));
+            }
+        }
+        client.answerPoll();
+        client.poll = responder;
+        client.lastPollMs = elapsedMs;
+        if (!client.queries.isEmpty()) {
+            client.answerPoll();
+        }
+    }
+
+    public void onClose(DataRequest.CloseClient request, Consumer<Response> responder) {
+        Client client = getOrCreateClient(request.clientKey());
+        client.isClosed = true;
+        client.failQueries();
+        client.answerPoll();
+        responder.accept(Response.DONE);
+    }
+
+    /** A client that has not polled in this term has until its timeout, counted from the start of the term. */
+    public void onQuery(DataRequest.QueryClient request, Consumer<Response> responder) {
+        Client client = getOrCreateClient(request.clientKey());
+        if (client.isClosed || hasTimedOut(client)) {
+            responder.accept(CLIENT_GONE);
+            return;
+        }
+        // An answer to another leader must not match.
+        long id = leadership.context.loop().getRandom().nextLong(DataResponse.SequenceQuery.MAX_ID);
+        client.queries.put(id, new Query(new DataResponse.SequenceQuery(id, request.channels()), elapsedMs, responder));
+        client.answerPoll();
+    }
+
+    private Client getOrCreateClient(long key) {
+        scheduleCheck();
+        return clients.computeIfAbsent(key, _ -> new Client());
+    }
+
+    private boolean hasTimedOut(Client client) {
+        return elapsedMs - client.lastPollMs >= CLIENT_TIMEOUT_MS;
+    }
+
+    private void scheduleCheck() {
+        if (!isCheckScheduled) {
+            isCheckScheduled = true;
+            leadership.schedule(CHECK_INTERVAL_MS, this::checkClients);
+        }
+    }
+
+    private void checkClients() {
+        isCheckScheduled = false;
+        elapsedMs += CHECK_INTERVAL_MS;
+        for (Client client : clients.values()) {
+            boolean ignoresQuery = !client.queries.isEmpty()
+                    && elapsedMs - client.queries.values().iterator().next().startMs() > TimerDriver.MAX_STALL_MS;
+            if (ignoresQuery || hasTimedOut(client)) {
+                client.failQueries();
+            }
+            if (elapsedMs - client.lastPollMs >= DataRequest.PollQueries.HOLD_MS) {
+                client.answerPoll();
+            }
+        }
+        clients.values().removeIf(this::hasTimedOut);
+        if (!clients.isEmpty() || elapsedMs < CLIENT_TIMEOUT_MS) {
+            scheduleCheck();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.Silence;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps a message that ends a silence from overtaking an overdue timer, which it would reset although the silence was real.
+ *
+ * <p>Only a silence as long as the mailbox's shortest timeout is deferred, so waiting timers do not stop a steady sender.
+ */
+public final class SilenceGate {
+    /** Exceeds the holds and the timeout of a client. After it, accepting messages matters more than their order with a timer. */
+    private static final int MAX_DEFERRAL_MS = 10_000;
+
+    private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
+    private final Leadership leadership;
+    private final Consumer<Mailbox> onDeferral;
+    private final Long2ObjectOpenHashMap<Deferral> deferrals = new Long2ObjectOpenHashMap<>();
+
+    /** The silences, by channel id, whose messages have waited since {@code startMs} for the timers that were due then. */
+    private record Deferral(long startMs, Int2ObjectOpenHashMap<Silence> silences) {}
+
+    /** {@code onDeferral} gets a mailbox whose timers must no longer wait for a channel. */
+    SilenceGate(Leadership leadership, Consumer<Mailbox> onDeferral) {
+        this.leadership = leadership;
+        this.onDeferral = onDeferral;
+    }
+
+    /** Returns the channels whose runs must be sent again. {@code device} is the name of a device's token, or empty. */
+    public Set<ChannelKey> findDeferredChannels(DataRequest.Append append, String device) {
+        Set<ChannelKey> deferred = Set.of();
+        DataResponse.LeaderTime time = append.sentAfter();
+        for (DataRequest.EndedSilence ended : append.silences()) {
+            Mailbox mailbox = leadership.state.findMailbox(ended.mailboxId());
+            long endMs = time != null && time.term() == leadership.term ? time.clockMs() - ended.ageMs() : UNKNOWN_TIME;
+            Silence silence = new Silence(ended.sequence(), ended.durationMs(), endMs);
+            if (mailbox != null && !admitMessage(mailbox, ended.channelId(), device, silence)) {
+                deferred = deferred.isEmpty() ? new HashSet<>() : deferred;
+                deferred.add(new ChannelKey(ended.mailboxId(), ended.channelId()));
+            }
+        }
+        return deferred;
+    }
+
+    /**
+     * Passes a relay's last silence on with the sends of the runs from {@code firstOffset}, if only the sender that ended it can
+     * have caused them. Returns false if a destination in this shard defers one.
+     */
+    public boolean forwardSilence(Mailbox relay, long firstOffset, List<Effect> effects) {
+        if (relay.silenceMs == 0 || relay.outbox == null || firstOffset < relay.silenceOffset) {
+            return true;
+        }
+        int durationMs = relay.silenceMs;
+        if (firstOffset > relay.silenceOffset) {
+            relay.silenceMs = 0;
+        }
+        if (relay.proposedEffectBytes > 0
+                || !relay.selectChannel(relay.silenceChannelId)
+                || relay.getPredictedSequence() + 1 - relay.silenceSequence
+                        != relay.inbox.getPredictedOffset() - relay.silenceOffset) {
+            return true;
+        }
+        boolean isAdmitted = true;
+        for (Effect effect : effects) {
+            Route route = effect instanceof Effect.Send send ? relay.outbox.findRoute(send.mailbox()) : null;
+            if (route != null) {
+                Silence silence =
+                        new Silence(route.deliveredSequence + route.entries.size() + 1, durationMs, relay.silenceEndMs);
+                route.silence = silence;
+                Mailbox destination = leadership.state.findMailbox(route.destinationId);
+                isAdmitted &= destination == null || admitMessage(destination, route.channelId, "", silence);
+            }
+        }
+        return isAdmitted;
+    }
+
+    /** Returns a time before which the next message of {@code channel} was not sent, or 0 unless that message is deferred. */
+    long findDeferredSendMs(Mailbox mailbox, Channel channel) {
+        Deferral deferral = deferrals.get(mailbox.id);
+        Silence silence = deferral == null ? null : deferral.silences().get(channel.id);
+        return silence != null && silence.sequence() == channel.getLastSequence() + 1 ? silence.endMs() : 0;
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        deferrals.remove(mailbox.id);
+        mailbox.silenceMs = 0;
+    }
+
+    /** A refusal tells a sender the time, so its next attempt can say when the silence ended. */
+    private boolean admitMessage(Mailbox mailbox, int channelId, String device, Silence silence) {
+        if (!mailbox.selectChannel(channelId)
+                || !mailbox.mayUseSelectedChannel(device)
+                || mailbox.getPredictedSequence() + 1 != silence.sequence()) {
+            return true;
+        }
+        if (mailbox.shortestTimeoutMs != 0
+                && silence.durationMs() >= Math.min(mailbox.shortestTimeoutMs, Integer.MAX_VALUE)
+                && tryDeferMessage(mailbox, channelId, silence)) {
+            return false;
+        }
+        if (mailbox.outbox == null) {
+            return true;
+        }
+        if (silence.endMs() == UNKNOWN_TIME) {
+            // The round trip is worthwhile only if a timer downstream may be waiting for this mailbox.
+            return !mailbox.watched && !leadership.clock.isDelayed();
+        }
+        mailbox.silenceChannelId = channelId;
+        mailbox.silenceSequence = silence.sequence();
+        mailbox.silenceOffset = mailbox.inbox.getPredictedOffset();
+        mailbox.silenceMs = silence.durationMs();
+        mailbox.silenceEndMs = silence.endMs();
+        return true;
+    }
+
+    private boolean tryDeferMessage(Mailbox mailbox, int channelId, Silence silence) {
+        long nowMs = leadership.clock.getNowMs();
+        long dueMs = Long.MAX_VALUE;
+        for (Group group : mailbox.groups) {
+            dueMs = Math.min(dueMs, TimerDriver.findDueMs(group));
+        }
+        if (dueMs >= nowMs) {
+            deferrals.remove(mailbox.id);
+        }
+        if (dueMs >= Math.min(silence.endMs(), nowMs - ShardClock.TOLERATED_DELAY_MS)) {
+            return false;
+        }
+        Deferral deferral = deferrals.get(mailbox.id);
+        if (deferral == null || dueMs > deferral.startMs()) {
+            deferral = new Deferral(nowMs, new Int2ObjectOpenHashMap<>(1));
+            deferrals.put(mailbox.id, deferral);
+        }
+        if (nowMs - deferral.startMs() > MAX_DEFERRAL_MS) {
+            return false;
+        }
+        if (silence.endMs() != UNKNOWN_TIME) {
+            Silence previous = deferral.silences().put(channelId, silence);
+            if (previous == null || previous.sequence() != silence.sequence()) {
+                leadership.execute(() -> onDeferral.accept(mailbox));
+            }
+        }
+        return true;
+    }
+}

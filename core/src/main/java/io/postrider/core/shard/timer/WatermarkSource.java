@@ -1,0 +1,124 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Finds, in rounds of queries, a time such that a mailbox has accepted all that one kind of sender had sent before it.
+ * Times are on the shard's clock.
+ */
+abstract class WatermarkSource {
+    final Leadership leadership;
+
+    private final SilenceGate gate;
+    private final Consumer<Mailbox> listener;
+    private final Long2ObjectOpenHashMap<Round> openRounds = new Long2ObjectOpenHashMap<>();
+    private final Long2LongOpenHashMap watermarksMs = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap nextStartsMs = new Long2LongOpenHashMap();
+
+    /** {@code listener} gets a mailbox whose round has ended. */
+    WatermarkSource(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener) {
+        this.leadership = leadership;
+        this.gate = gate;
+        this.listener = listener;
+    }
+
+    /** Returns false if there is nothing to ask. Otherwise {@link Round#finishRound} must follow in a later task. */
+    abstract boolean startQueries(Mailbox mailbox, Round round);
+
+    /** Returns the watermark. If that has not passed {@code dueMs}, the listener later gets {@code mailbox}. */
+    final long requestWatermarkMs(Mailbox mailbox, long dueMs) {
+        if (watermarksMs.get(mailbox.id) <= dueMs && !openRounds.containsKey(mailbox.id)) {
+            Round round = new Round(mailbox, dueMs);
+            openRounds.put(mailbox.id, round);
+            long delayMs = nextStartsMs.remove(mailbox.id) - leadership.clock.getNowMs();
+            if (delayMs > 0) {
+                round.steps.add(leadership.schedule(delayMs, () -> {
+                    if (!round.tryStartRound()) {
+                        round.finishRound();
+                    }
+                }));
+            } else if (!round.tryStartRound()) {
+                round.publishWatermark();
+            }
+        }
+        return watermarksMs.get(mailbox.id);
+    }
+
+    /** Ends the open round without calling the listener. */
+    final void cancelRound(Mailbox mailbox) {
+        Round round = openRounds.remove(mailbox.id);
+        if (round != null) {
+            round.steps.forEach(Cancellable::cancel);
+        }
+    }
+
+    final void removeMailbox(Mailbox mailbox) {
+        cancelRound(mailbox);
+        watermarksMs.remove(mailbox.id);
+        nextStartsMs.remove(mailbox.id);
+    }
+
+    final class Round {
+        final Mailbox mailbox;
+
+        /** The calls and tasks that end with the round. */
+        final List<Cancellable> steps = new ArrayList<>();
+
+        int openQueryCount;
+
+        /** The time from the start of this round to that of the next. */
+        int intervalMs;
+
+        private final long dueMs;
+        private long startMs;
+        private long watermarkMs;
+
+        private Round(Mailbox mailbox, long dueMs) {
+            this.mailbox = mailbox;
+            this.dueMs = dueMs;
+        }
+
+        /** A deferred message waits for this round, and its send time is already its channel's watermark. */
+        boolean needsQuery(Channel channel) {
+            long sendMs = gate.findDeferredSendMs(mailbox, channel);
+            if (sendMs > dueMs) {
+                watermarkMs = Math.min(watermarkMs, sendMs);
+            }
+            return sendMs <= dueMs;
+        }
+
+        boolean isOpen() {
+            return openRounds.get(mailbox.id) == this;
+        }
+
+        void finishRound() {
+            if (isOpen()) {
+                publishWatermark();
+                listener.accept(mailbox);
+            }
+        }
+
+        private boolean tryStartRound() {
+            startMs = leadership.clock.getNowMs();
+            watermarkMs = startMs + ShardClock.TOLERATED_DELAY_MS;
+            return startQueries(mailbox, this);
+        }
+
+        private void publishWatermark() {
+            cancelRound(mailbox);
+            watermarksMs.put(mailbox.id, watermarkMs);
+            if (intervalMs > 0) {
+                nextStartsMs.put(mailbox.id, startMs + intervalMs);
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.postrider.protocol.sending;
+
+import io.postrider.protocol.routing.ShardCaller;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/timers.md. */
+public final class SequenceReporter {
+    /** Several polls must fit into the time after which the cluster gives up on a client. */
+    private static final int RETRY_INTERVAL_MS = 400;
+
+    /** Passes the messages that the application has sent on other threads to their channels. */
+    public Runnable messageCollector = () -> {};
+
+    public boolean isGateway;
+
+    private final EventLoop loop;
+    private final ShardCaller shards;
+    private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
+
+    /** The oldest unanswered poll, which keeps the search for a leader going, and the newest. */
+    private final List<Cancellable> calls = new ArrayList<>();
+
+    private Cancellable timer = Cancellable.NONE;
+    private @Nullable ClientId id;
+
+    SequenceReporter(EventLoop loop, ShardCaller shards) {
+        this.loop = loop;
+        this.shards = shards;
+    }
+
+    /** Tells the cluster that no timer needs to wait for this client. {@code onClosed} runs soon, also without a response. */
+    public void close(Runnable onClosed) {
+        cancelCalls();
+        Runnable finish = () -> {
+            cancelCalls();
+            onClosed.run();
+        };
+        timer = loop.schedule(id == null ? 0 : RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS, finish);
+        if (id != null) {
+            calls.add(shards.callShard(id.shardId(), new DataRequest.CloseClient(id.key()), _ -> finish.run()));
+        }
+    }
+
+    /** The first channel determines the polled shard, so most devices depend on no other shard than their mailbox's. */
+    ClientId addChannel(SendChannel channel, int shardId) {
+        channels.put(channel.getKey(), channel);
+        ClientId client = id;
+        if (client == null) {
+            client = new ClientId(shardId, loop.getRandom().nextLong(), isGateway);
+            id = client;
+            pollQueries(client, List.of());
+        }
+        return client;
+    }
+
+    void removeChannel(SendChannel channel) {
+        channels.remove(channel.getKey(), channel);
+    }
+
+    private void pollQueries(ClientId client, List<DataRequest.SequenceAnswer> answers) {
+        int timeoutMs = RETRY_INTERVAL_MS + (calls.isEmpty() ? DataRequest.PollQueries.HOLD_MS : 0);
+        timer = loop.schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> pollQueries(client, answers));
+        if (calls.size() > 1) {
+            calls.removeLast().cancel();
+        }
+        calls.add(shards.callShard(
+                client.shardId(),
+                new DataRequest.PollQueries(client.key(), answers),
+                response -> onResponse(client, response)));
+    }
+
+    private void onResponse(ClientId client, Response response) {
+        if (response instanceof DataResponse.SequenceQueries(List<DataResponse.SequenceQuery> queries)) {
+            cancelCalls();
+            messageCollector.run();
+            pollQueries(client, queries.stream().map(this::answerQuery).toList());
+        }
+    }
+
+    private DataRequest.SequenceAnswer answerQuery(DataResponse.SequenceQuery query) {
+        List<Long> sequences = new ArrayList<>(query.channels().size());
+        for (ChannelKey key : query.channels()) {
+            SendChannel channel = channels.get(key);
+            sequences.add(channel == null ? 0 : channel.getLastSentSequence());
+        }
+        return new DataRequest.SequenceAnswer(query.id(), sequences);
+    }
+
+    private void cancelCalls() {
+        timer.cancel();
+        calls.forEach(Cancellable::cancel);
+        calls.clear();
+    }
+}

@@ -1,0 +1,54 @@
+"""Tells the owners of mailboxes what a sender has buffered, so that their timers wait for it."""
+
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from json import dumps
+from typing import Any
+
+from .connection import ConnectionPool, compute_retry_delay
+from .errors import PostriderError
+
+# A poll is held for 1 s, and the cluster gives up on a sender after 6 s without one. Several nodes must fit in between.
+_POLL_TIMEOUT_MS = 1250
+_SILENCE_SECONDS = 0.75
+_MAX_RETRY_SECONDS = 0.25
+
+
+class SequenceReporter:
+    """Polls for queries on a connection of its own, which no stalled send can block."""
+
+    def __init__(self, pool: ConnectionPool, client_id: str, get_sequences: Callable[[list[str]], list[int]]) -> None:
+        self.client_id = client_id
+        self._pool = pool.create_copy(_SILENCE_SECONDS)
+        self._query = {"clientId": client_id, "timeoutMs": _POLL_TIMEOUT_MS}
+        self._get_sequences = get_sequences
+        self._closed = threading.Event()
+        threading.Thread(target=self._answer_queries, name="postrider-reporter", daemon=True).start()
+
+    def close(self) -> None:
+        """If the request fails, timers wait until the sender has timed out."""
+        if not self._closed.is_set():
+            self._closed.set()
+            with suppress(PostriderError):
+                self._pool.call_once("DELETE", "/v1/clients", self._query)
+            self._pool.close()
+
+    def _answer_queries(self) -> None:
+        answers: list[dict[str, Any]] = []
+        failure_count = 0
+        while not self._closed.is_set():
+            try:
+                result = self._pool.call_once("POST", "/v1/clients/queries", self._query, dumps({"answers": answers}))
+            except PostriderError as error:
+                if not error.retryable:
+                    break
+                failure_count += 1
+                self._closed.wait(min(_MAX_RETRY_SECONDS, compute_retry_delay(failure_count)))
+            else:
+                failure_count = 0
+                answers = [
+                    {"id": query["id"], "sequences": self._get_sequences(query["channelIds"])}
+                    for query in result["queries"]
+                ]
+        self._pool.close()
