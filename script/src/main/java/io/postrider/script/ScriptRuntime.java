@@ -14,10 +14,14 @@ import io.postrider.script.remote.JavaScriptEngines;
 import io.postrider.script.worker.EngineFactory;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.ProcessServices;
+import io.postrider.script.worker.RecentCache;
 import io.postrider.script.worker.Watchdog;
 import io.postrider.transport.TransportLoop;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the user code of one node: JavaScript in worker processes, and Java on threads of the node. */
@@ -36,12 +40,33 @@ public final class ScriptRuntime implements AutoCloseable {
     /** Returns an engine for use on {@code loop}, whose handlers see {@code node} as {@code ctx.location}. */
     public HandlerEngine createHandlerEngine(TransportLoop loop, NodeInfo node) {
         BiConsumer<GroupDefinition, Consumer<@Nullable String>> codeCheck = javaScript.createCodeCheck(loop, node);
+        // On one core, an isolate per shard adds no parallelism.
+        boolean sharesIsolate = Runtime.getRuntime().availableProcessors() == 1;
+        Function<IntPredicate, HandlerWorker> sharedWorkers = javaScript.createSharedWorkerFactory(loop, node);
+        RecentCache<String, Boolean> loadedCodeHashes = new RecentCache<>(256);
         return new HandlerEngine() {
             @Override
             public HandlerWorker openWorker(boolean preemptive) {
                 return new MixedWorker(
-                        isOwnSlot -> javaScript.openWorker(loop, node, preemptive, isOwnSlot),
+                        sharesIsolate && preemptive
+                                ? sharedWorkers
+                                : isOwnSlot -> javaScript.openWorker(loop, node, preemptive, isOwnSlot),
                         isOwnSlot -> java.openWorker(loop::execute, node, preemptive, isOwnSlot));
+            }
+
+            @Override
+            public void prepareAccepted(
+                    GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+                if (!sharesIsolate || MixedWorker.isJava(definition)) {
+                    prepare(definition, sampleRecords, callback);
+                } else if (loadedCodeHashes.find(definition.codeHash()) != null) {
+                    loop.execute(() -> callback.accept(null));
+                } else {
+                    sharedWorkers.apply(_ -> true).loadCode(List.of(definition), () -> {
+                        loadedCodeHashes.put(definition.codeHash(), true);
+                        callback.accept(null);
+                    });
+                }
             }
 
             @Override

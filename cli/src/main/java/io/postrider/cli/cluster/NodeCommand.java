@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,6 +32,9 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
     /** The exit codes of a JVM that has run its shutdown hooks after SIGINT or SIGTERM. */
     private static final List<Integer> SIGNAL_EXIT_CODES = List.of(130, 143);
+
+    /** About the time in which a restarted primary node leads again, if it has its core to itself. */
+    private static final int SECONDARY_RESTART_DELAY_SECONDS = 7;
 
     @Spec
     private CommandSpec spec;
@@ -99,7 +103,16 @@ public final class NodeCommand implements Callable<Integer> {
         List<Process> processes = new CopyOnWriteArrayList<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopProcesses(processes))));
+        boolean delaysSecondaries = Files.exists(dataDirectory.resolve("node-0"));
         for (int index = 0; index < nodeCount; index++) {
+            if (delaysSecondaries && share.computeNodeShare(index, nodeCount).isSecondary()) {
+                delaysSecondaries = false;
+                if (watchFirstExit(processes)
+                        .completeOnTimeout(false, SECONDARY_RESTART_DELAY_SECONDS, TimeUnit.SECONDS)
+                        .join()) {
+                    return stopProcesses(processes);
+                }
+            }
             NodeOptions options = createNodeOptions(clusterFile, cluster, index);
             processes.add(NodeLauncher.createAttachedProcess(NodeLauncher.createCommand(
                             "node-" + index, options, share.computeNodeShare(index, nodeCount), List.of()))
@@ -107,9 +120,13 @@ public final class NodeCommand implements Callable<Integer> {
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start());
         }
-        CompletableFuture.anyOf(processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new))
-                .join();
+        watchFirstExit(processes).join();
         return stopProcesses(processes);
+    }
+
+    private static CompletableFuture<Boolean> watchFirstExit(List<Process> processes) {
+        return CompletableFuture.anyOf(processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> true);
     }
 
     private NodeOptions createNodeOptions(Path file, ClusterFile cluster, int index) throws IOException {
@@ -133,14 +150,14 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** Returns the exit code of the command. */
-    private int stopProcesses(List<Process> processes) {
+    private static int stopProcesses(List<Process> processes) {
         // Process.destroy would also close the pipe whose end makes the watchdog send SIGKILL.
         processes.forEach(process -> process.toHandle().destroy());
         long cleanExitCount = processes.stream()
                 .filter(process ->
                         SIGNAL_EXIT_CODES.contains(process.onExit().join().exitValue()))
                 .count();
-        return cleanExitCount == nodeCount ? 0 : 1;
+        return cleanExitCount == processes.size() ? 0 : 1;
     }
 
     /** {@link InetAddress#getLocalHost} fails where the host name does not resolve. */

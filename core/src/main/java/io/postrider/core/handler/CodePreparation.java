@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,29 @@ public final class CodePreparation {
             List<GroupDefinition> groups,
             Slice sampleRecords,
             Consumer<@Nullable Failure> callback) {
+        prepareEach(groups, (group, onDone) -> engine.prepare(group, sampleRecords, onDone), callback);
+    }
+
+    /** Like {@link #prepareGroups}, for groups that are attached already. */
+    public static void prepareAcceptedGroups(
+            HandlerEngine engine,
+            List<GroupDefinition> groups,
+            Slice sampleRecords,
+            Consumer<@Nullable Failure> callback) {
+        prepareEach(groups, (group, onDone) -> engine.prepareAccepted(group, sampleRecords, onDone), callback);
+    }
+
+    private static void prepareEach(
+            List<GroupDefinition> groups,
+            BiConsumer<GroupDefinition, Consumer<@Nullable String>> preparer,
+            Consumer<@Nullable Failure> callback) {
         if (groups.isEmpty()) {
             callback.accept(null);
             return;
         }
-        engine.prepare(groups.getFirst(), sampleRecords, reason -> {
+        preparer.accept(groups.getFirst(), reason -> {
             if (reason == null) {
-                prepareGroups(engine, groups.subList(1, groups.size()), sampleRecords, callback);
+                prepareEach(groups.subList(1, groups.size()), preparer, callback);
             } else {
                 callback.accept(new Failure(
                         ErrorCode.INVALID_ARGUMENT,

@@ -19,4 +19,9 @@ public interface HandlerEngine {
      * results are discarded.
      */
     void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback);
+
+    /** Like {@link #prepare}, for a group that is attached already, so its code needs no static check. */
+    default void prepareAccepted(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+        prepare(definition, sampleRecords, callback);
+    }
 }

@@ -52,4 +52,9 @@ public final class StandbyEngine implements HandlerEngine {
     public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
         engine.prepare(definition, sampleRecords, callback);
     }
+
+    @Override
+    public void prepareAccepted(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+        engine.prepareAccepted(definition, sampleRecords, callback);
+    }
 }

@@ -130,7 +130,7 @@ public final class DataShard implements ShardService {
     private void prepareHandlers(Mailbox mailbox, Runnable onReady) {
         List<GroupDefinition> definitions =
                 Arrays.stream(mailbox.groups).map(Group::getLatestDefinition).toList();
-        CodePreparation.prepareGroups(
+        CodePreparation.prepareAcceptedGroups(
                 engine,
                 definitions,
                 mailbox.copyWarmUpSample(context.settings().busyMessageCount()),

@@ -29,6 +29,12 @@ public interface Replica extends ReplicatedLog {
     /** Makes a follower check its leader now, and campaign if that does not respond within a few round trips. */
     void probeLeader();
 
+    /** Returns whether this replica is checking its leader, campaigning or taking over. */
+    boolean mayLeadSoon();
+
+    /** Takes a snapshot if a new member could copy that faster than the log. {@code onDone} may run inside the call. */
+    void compactLog(Runnable onDone);
+
     /** Returns for how long a response has been overdue from every other member, or 0 unless this replica leads. */
     long getIsolationMs();
 

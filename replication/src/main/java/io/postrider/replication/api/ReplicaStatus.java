@@ -21,6 +21,9 @@ public record ReplicaStatus(
         @Nullable String waitReason,
         boolean isLagging,
         List<Follower> followers) {
+    /** The silence after which a member no longer counts as available. */
+    public static final int SILENCE_TIMEOUT_MS = 2000;
+
     /** A recovering replica has not yet confirmed that it has all that it may have acknowledged before. */
     public enum ReplicaRole {
         RECOVERING,
@@ -34,9 +37,16 @@ public record ReplicaStatus(
      * A leader's view of another member.
      *
      * @param silenceMs the time since its last response or append, or since this leader first addressed it
+     * @param stallMs for how long it has had entries to store and has stored none, unless its disk is full
      * @param delay how late it acknowledges entries, beyond {@code baseRoundTripMs}
      * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
      */
     public record Follower(
-            NodeInfo node, boolean isVoter, long silenceMs, int baseRoundTripMs, Delay delay, boolean isCaughtUp) {}
+            NodeInfo node,
+            boolean isVoter,
+            long silenceMs,
+            long stallMs,
+            int baseRoundTripMs,
+            Delay delay,
+            boolean isCaughtUp) {}
 }

@@ -28,6 +28,7 @@ final class Applier {
     private final List<Slice> fragments = new ArrayList<>();
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private final ArrayDeque<LogRecord> loadedEntries = new ArrayDeque<>();
     private long appliedIndex;
     private long proposedBytes;
     private long leadershipIndex;
@@ -100,6 +101,7 @@ final class Applier {
     void restoreSnapshot(SnapshotInfo snapshot) {
         cancelRestore();
         fragments.clear();
+        loadedEntries.clear();
         appliedIndex = 0;
         StateMachine.SnapshotSink sink = stateMachine.beginRestore();
         Runnable onEnd = () -> {
@@ -151,18 +153,38 @@ final class Applier {
             return;
         }
         int maxBytes = context.getSettings().frameBytes() / (isUrgent() ? 1 : BACKGROUND_BATCHES_PER_FRAME);
-        List<LogRecord> entries = log.getCache().getEntries(appliedIndex + 1, log.getCommitIndex(), maxBytes);
+        List<LogRecord> entries = loadedEntries.isEmpty()
+                ? log.getCache().getEntries(appliedIndex + 1, log.getCommitIndex(), maxBytes)
+                : takeLoadedEntries(maxBytes);
         if (entries.isEmpty()) {
             log.getCache()
                     .loadEntries(
                             appliedIndex + 1,
                             log.getCommitIndex(),
                             4 * context.getSettings().frameBytes(),
-                            this::applyBatch,
+                            this::onEntriesLoaded,
                             _ -> onDamage.run());
         } else {
             applyBatch(entries);
         }
+    }
+
+    /** One read is too large for one task. */
+    private void onEntriesLoaded(List<LogRecord> entries) {
+        if (restore == null) {
+            loadedEntries.addAll(entries);
+        }
+        applyBatch(List.of());
+    }
+
+    private List<LogRecord> takeLoadedEntries(int maxBytes) {
+        List<LogRecord> entries = new ArrayList<>();
+        long byteCount = 0;
+        while (byteCount < maxBytes && !loadedEntries.isEmpty()) {
+            entries.add(loadedEntries.removeFirst());
+            byteCount += entries.getLast().payload().length();
+        }
+        return entries;
     }
 
     private void applyBatch(List<LogRecord> entries) {

@@ -55,6 +55,16 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean mayLeadSoon() {
+        return replica != null && replica.mayLeadSoon();
+    }
+
+    @Override
+    public void compactLog(Runnable onDone) {
+        Objects.requireNonNull(replica).compactLog(onDone);
+    }
+
+    @Override
     public ReplicaStatus getStatus() {
         return replica == null
                 ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", true, List.of())

@@ -216,6 +216,17 @@ final class ShardReplica implements ConsensusListener {
         }
     }
 
+    boolean mayLeadSoon() {
+        return consensus != null
+                && recovery == null
+                && !applier.isLeader()
+                && (proposer != null || getLeaderId() == 0 || consensus.isProbingLeader());
+    }
+
+    void compactLog(Runnable onDone) {
+        compactor.compactForCopy(applier.getStateIndex(), onDone);
+    }
+
     void onDisconnect(long nodeId) {
         if (consensus != null) {
             consensus.onDisconnect(nodeId);
@@ -467,7 +478,7 @@ final class ShardReplica implements ConsensusListener {
                 && (download == null || !download.continueFrom(sender))) {
             LOGGER.info("shard {}: downloading a snapshot of {} bytes", log.getShardId(), snapshot.byteCount());
             cancelDownload();
-            download = new SnapshotDownload(context, sender, snapshot, this::installSnapshot);
+            download = new SnapshotDownload(context, sender, snapshot, copy -> installSnapshot(sender, copy));
         }
     }
 
@@ -478,14 +489,15 @@ final class ShardReplica implements ConsensusListener {
                 && !log.getIndex().contains(position);
     }
 
-    private boolean installSnapshot(SnapshotInfo snapshot) {
+    private boolean installSnapshot(Peer leader, SnapshotInfo snapshot) {
         if (!isNeeded(snapshot)) {
             return false;
         }
         compactor.cancelWork();
         log.setSnapshot(snapshot);
         applier.restoreSnapshot(snapshot);
-
+        // The answer to a heartbeat resumes the stream of entries.
+        context.send(leader, new Message.HeartbeatRequest(log.getTerm()));
         return true;
     }
 

@@ -23,6 +23,7 @@ public final class FollowerHealth {
     private Message.@Nullable Health reported;
     private long responseNanos;
     private long requestNanos;
+    private long progressNanos;
     private boolean isResponseDue;
     private int silentTickCount;
     private int roundTripMs;
@@ -52,7 +53,15 @@ public final class FollowerHealth {
         return reported == null ? 0 : Math.min(matchIndex, reported.appliedIndex());
     }
 
+    /** A member that rejects entries has none to store. */
+    void onEntriesRejected() {
+        progressNanos = context.getLoop().getNanoTime();
+    }
+
     void setMatchIndex(long index) {
+        if (index != matchIndex) {
+            progressNanos = context.getLoop().getNanoTime();
+        }
         matchIndex = index;
         while (!unacknowledgedSends.isEmpty() && unacknowledgedSends.getFirst().lastIndex() <= index) {
             unacknowledgedSends.removeFirst();
@@ -159,10 +168,18 @@ public final class FollowerHealth {
                 && matchIndex >= context.log().getCommitIndex();
     }
 
+    private long getStallMs() {
+        Send oldest = unacknowledgedSends.peekFirst();
+        long nowNanos = context.getLoop().getNanoTime();
+        return oldest == null || isDiskFull()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(Math.min(nowNanos - oldest.timeNanos(), nowNanos - progressNanos));
+    }
+
     public ReplicaStatus.Follower getStatus() {
         long silenceMs = TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - responseNanos);
 
         return new ReplicaStatus.Follower(
-                node, isVoter(), silenceMs, getBaseRoundTripMs(), delays.getDelay(), isCaughtUp());
+                node, isVoter(), silenceMs, getStallMs(), getBaseRoundTripMs(), delays.getDelay(), isCaughtUp());
     }
 }

@@ -49,6 +49,10 @@ final class LeaderProbe {
         }
     }
 
+    boolean isRunning() {
+        return timer != null;
+    }
+
     void stop() {
         if (timer != null) {
             timer.cancel();

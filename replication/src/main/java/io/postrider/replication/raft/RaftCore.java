@@ -105,6 +105,10 @@ public final class RaftCore {
         }
     }
 
+    public boolean isProbingLeader() {
+        return follower != null && follower.getProbe().isRunning();
+    }
+
     public void onDisconnect(long nodeId) {
         if (follower != null && follower.getLeaderId() == nodeId) {
             becomeCandidate(DISCONNECT_DELAY_MS);

@@ -63,7 +63,7 @@ final class Replicator {
     void sendHeartbeat(boolean isDeferrable) {
         // A heartbeat can overtake a very large entry that is still queued, and must not report that entry as lost.
         long previousIndex = isProbing || peer.isWritable() ? sentIndex : windowStartIndex;
-        sendAppend(Math.max(previousIndex, index.getBaseIndex()), List.of(), isDeferrable);
+        sendAppend(Math.max(previousIndex, getMinSentIndex()), List.of(), isDeferrable);
     }
 
     void sendNewEntries() {
@@ -107,7 +107,8 @@ final class Replicator {
         health.setMatchIndex(Math.min(health.getMatchIndex(), response.index()));
         sentIndex = response.index();
         minResponseSequence = leader.allocateSequence();
-        if (sentIndex < index.getBaseIndex()) {
+        health.onEntriesRejected();
+        if (sentIndex < getMinSentIndex()) {
             listener.offerSnapshot(peer);
         } else {
             sendHeartbeat(false);
@@ -127,10 +128,15 @@ final class Replicator {
                 && (leader.hasCommittedInTerm() || health.isVoter())
                 && !isLoading
                 && !isClosed
-                && sentIndex >= index.getBaseIndex()
+                && sentIndex >= getMinSentIndex()
                 && sentIndex < index.getLastIndex()
                 && index.countBytes(windowStartIndex, sentIndex)
                         < context.getSettings().windowBytes();
+    }
+
+    /** An empty member gets the snapshot even if the log is complete. */
+    private long getMinSentIndex() {
+        return sentIndex == 0 ? context.log().getSnapshotPosition().index() : index.getBaseIndex();
     }
 
     private void onLoaded(List<LogRecord> entries) {

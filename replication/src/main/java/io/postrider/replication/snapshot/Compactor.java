@@ -5,6 +5,8 @@ import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.store.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica takes a snapshot and how much log it keeps, so that disk use follows the size of its state. */
@@ -30,6 +32,7 @@ public final class Compactor {
     private final ReplicaContext context;
     private final ShardLog log;
     private final StateMachine stateMachine;
+    private final List<Runnable> snapshotCallbacks = new ArrayList<>();
     private @Nullable SnapshotWriter writer;
     private @Nullable Relocation relocation;
     private long neededIndex;
@@ -103,11 +106,31 @@ public final class Compactor {
         boolean isAtCheckpoint = stateMachine.getCheckpointIndex() != checkpointIndex;
         checkpointIndex = stateMachine.getCheckpointIndex();
         if (isPossible && isSnapshotDue(stateIndex, isAtCheckpoint)) {
-            writingTickCount = 0;
-            isSnapshotAtCheckpoint = isAtCheckpoint;
-            writer = new SnapshotWriter(
-                    context, stateMachine.beginSnapshot(), log.getIndex().getPosition(stateIndex), this::onWritten);
+            startSnapshot(stateIndex, isAtCheckpoint);
         }
+    }
+
+    /** Runs {@code onDone} once the log after the snapshot is short, or a snapshot has failed. */
+    public void compactForCopy(long stateIndex, Runnable onDone) {
+        long snapshotIndex = log.getSnapshotPosition().index();
+        long maxLogBytes = Math.max(context.getSettings().frameBytes(), OLD_LOG_BYTES_FACTOR * getSnapshotBytes());
+        if (stateIndex <= snapshotIndex
+                || log.getIndex().countBytes(snapshotIndex, stateIndex) <= maxLogBytes
+                || !context.store().hasSpaceForSnapshots()) {
+            onDone.run();
+            return;
+        }
+        snapshotCallbacks.add(onDone);
+        if (writer == null) {
+            startSnapshot(stateIndex, false);
+        }
+    }
+
+    private void startSnapshot(long stateIndex, boolean isAtCheckpoint) {
+        writingTickCount = 0;
+        isSnapshotAtCheckpoint = isAtCheckpoint;
+        writer = new SnapshotWriter(
+                context, stateMachine.beginSnapshot(), log.getIndex().getPosition(stateIndex), this::onWritten);
     }
 
     /** Abandons the work in progress. */
@@ -124,7 +147,10 @@ public final class Compactor {
     /** Small snapshots cost {@code 1 / factor} of the log's writes; large ones about as much as the log. */
     private long computeThresholdBytes(int factor, long snapshotBytes, int shardCount) {
         long minBytes = context.getSettings().snapshotLogBytes();
-        return Math.clamp(factor * snapshotBytes, minBytes, snapshotBytes + LOG_BYTES_FACTOR * minBytes * shardCount);
+        return Math.clamp(
+                factor * snapshotBytes,
+                factor == OLD_LOG_BYTES_FACTOR ? minBytes * factor / LOG_BYTES_FACTOR : minBytes,
+                snapshotBytes + LOG_BYTES_FACTOR * minBytes * shardCount);
     }
 
     private int drawJitterPercent() {
@@ -205,5 +231,7 @@ public final class Compactor {
             updateRetention();
             context.store().releaseSegments();
         }
+        snapshotCallbacks.forEach(context.getLoop()::execute);
+        snapshotCallbacks.clear();
     }
 }

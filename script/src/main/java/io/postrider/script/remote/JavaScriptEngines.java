@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ public final class JavaScriptEngines implements AutoCloseable {
                 location,
                 preemptive ? RemoteWorker.Mode.PREEMPTIVE : RemoteWorker.Mode.DEDICATED,
                 isOwnSlot);
+    }
+
+    /** Returns a factory of preemptive workers that share one isolate, which stays open. */
+    public Function<IntPredicate, HandlerWorker> createSharedWorkerFactory(TransportLoop loop, NodeInfo location) {
+        return new SharedWorker(isOwnSlot -> openWorker(loop, location, true, isOwnSlot))::openView;
     }
 
     /** Returns a function that reports null, or the reason why the code of a definition cannot run. */

@@ -22,6 +22,7 @@ import io.postrider.server.node.placement.MembershipReconciler;
 import io.postrider.server.node.placement.ReturnBackoff;
 import io.postrider.server.node.placement.SlowLeaderCheck;
 import io.postrider.server.node.policy.ControllerQuorum;
+import io.postrider.server.node.serving.HeldPings;
 import io.postrider.server.node.serving.HostedShard;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.List;
@@ -52,6 +53,7 @@ final class ShardSupervisor {
     private final Replica replica;
     private final ShardService service;
     private final HostedShard shard;
+    private final HeldPings heldPings;
     private final ControllerQuorum controllers;
     private final SlowLeaderCheck slowLeaderCheck;
     private final ReturnBackoff returnBackoff;
@@ -82,6 +84,7 @@ final class ShardSupervisor {
         this.agent = agent;
         eventLoop = loop.getRouter().getLoop();
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
+        heldPings = new HeldPings(eventLoop, replica, this::answerPing);
         slowLeaderCheck = new SlowLeaderCheck(loop, replica);
         returnBackoff = new ReturnBackoff(eventLoop);
         planAge = new Stopwatch(eventLoop);
@@ -171,7 +174,7 @@ final class ShardSupervisor {
             case ClusterRequest.Ping _ -> {
                 // Callers ping followers when the leader does not respond.
                 replica.probeLeader();
-                responder.accept(shard.createRedirect());
+                heldPings.addPing(responder);
             }
             case ClusterRequest.EstimateCommitLatency _ -> {
                 returnBackoff.observeSlowLeader();
@@ -199,6 +202,10 @@ final class ShardSupervisor {
 
     /** A leader that is cut off from its followers must not keep its callers from looking for a successor. */
     private void answerPing(Consumer<Response> responder) {
+        if (!shard.isLeader()) {
+            responder.accept(shard.createRedirect());
+            return;
+        }
         Response response = new Response.Leading(loop.getConfig().cpuPercent().getAsInt());
         if (replica.getIsolationMs() >= MIN_ISOLATION_MS) {
             replica.confirmLeadership(() -> responder.accept(response));
@@ -227,6 +234,7 @@ final class ShardSupervisor {
     }
 
     private void onLeadershipChanged() {
+        heldPings.releasePings();
         postponedOfferCount = 0;
         if (reconciler != null) {
             reconciler.stop();
@@ -253,7 +261,7 @@ final class ShardSupervisor {
         return reconciler != null
                 && plan != null
                 && plan.getDesiredLeaderId() != agent.getConfig().node().id()
-                && NodeInfo.listIds(replica.getMembership().voters()).contains(plan.getDesiredLeaderId());
+                && !plan.desired().isEmpty();
     }
 
     private void observeLeader() {
@@ -296,7 +304,7 @@ final class ShardSupervisor {
         if (reason == null) {
             leaderlessAge.restart();
         }
-        List<NodeInfo> silentNodes = leaderlessAge.getElapsedMs() >= MembershipReconciler.SILENCE_TIMEOUT_MS
+        List<NodeInfo> silentNodes = leaderlessAge.getElapsedMs() >= ReplicaStatus.SILENCE_TIMEOUT_MS
                 ? replica.getMembership().listMembers()
                 : MembershipReconciler.listSilentNodes(status);
         if (!silentNodes.isEmpty()) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.Invocation;
@@ -103,6 +105,25 @@ class FailoverTest {
 
         assertThat(scenario.scheduler.runUntil(read::isDone, 1500)).isTrue();
         assertThat(read).isCompleted();
+    }
+
+    @Test
+    void callerDoesNotPollFollowersDuringElection() {
+        machine.pause();
+        scenario.scheduler.runFor(20);
+        List<Long> responderIds = new ArrayList<>();
+        scenario.cluster.getNetwork().addFilter((source, destination, type, frame, _) -> {
+            if (type == FrameType.RESPONSE
+                    && destination.getNodeId() == 0
+                    && ResponseFrame.CODEC.decode(frame).response() instanceof Response.NotLeader redirect
+                    && redirect.membership() != null
+                    && redirect.membership().shardId() == shardId) {
+                responderIds.add(source.getNodeId());
+            }
+            return true;
+        });
+        assertThat(probe.measureMaxLatencyMs(600)).isLessThanOrEqualTo(500);
+        assertThat(responderIds).hasSizeBetween(1, 6);
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +66,44 @@ class MembershipFaultsTest {
         scenario.getMachine(failedIndex).destroy();
         scenario.sendMessages(stream, 3);
         scenario.cluster.addMachine().start();
+    }
+
+    @Test
+    void followerWithHungDiskIsReplaced() {
+        startCluster(4, 1);
+        NodeInfo hung = getVoter(2);
+        scenario.getMachine(2).getHost().setAddedDiskLatencyMs(40_000);
+        scenario.sendMessages(stream, 3);
+        assertThat(scenario.scheduler.runUntil(
+                        () -> !hung.isIn(leader.getMembership().voters()), 15_000))
+                .isTrue();
+
+        scenario.getMachine(1).kill();
+        stream.sendMessage(20);
+        assertThat(scenario.scheduler.runUntil(() -> stream.getUnansweredCount() == 0, 500))
+                .isTrue();
+        scenario.getMachine(2).getHost().setAddedDiskLatencyMs(0);
+    }
+
+    @Test
+    void spareGetsSnapshotInsteadOfLongLog() {
+        startCluster(4, 1);
+        for (int count = 0; count < 200; count++) {
+            stream.sendIncompressibleMessage(10_000);
+        }
+        scenario.waitUntilAnswered(stream);
+        scenario.waitUntilHandled("rig");
+        long spareId = scenario.getMachine(3).getNodes().getFirst().getInfo().id();
+        AtomicLong receivedBytes = new AtomicLong();
+        scenario.cluster.getNetwork().addFilter((_, destination, _, frame, _) -> {
+            receivedBytes.addAndGet(destination.getNodeId() == spareId ? frame.length() : 0);
+            return true;
+        });
+        scenario.getMachine(2).kill();
+        scenario.cluster.waitUntil(
+                "the spare votes",
+                () -> NodeInfo.listIds(leader.getMembership().voters()).contains(spareId));
+        assertThat(receivedBytes.get()).isLessThan(500_000);
     }
 
     @Test

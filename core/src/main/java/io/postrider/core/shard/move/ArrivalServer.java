@@ -1,5 +1,6 @@
 package io.postrider.core.shard.move;
 
+import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
@@ -71,8 +72,15 @@ public final class ArrivalServer {
                 responder.accept(new Failure(
                         ErrorCode.VETOED, "a controller refused the move of '" + request.name() + "': " + reason));
             } else {
-                leadership.prepareGroups(
-                        request.groups(), request.sampleRecords(), failure -> onPrepared(request, failure, responder));
+                CodePreparation.prepareAcceptedGroups(
+                        leadership.context.engine(),
+                        leadership.defineGroups(request.groups()),
+                        request.sampleRecords(),
+                        failure -> {
+                            if (!leadership.hasEnded()) {
+                                onPrepared(request, failure, responder);
+                            }
+                        });
             }
         });
     }

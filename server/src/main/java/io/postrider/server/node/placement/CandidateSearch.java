@@ -45,7 +45,11 @@ public final class CandidateSearch {
     /** Continues with the plan's spares, and then with a sample of the topology. */
     public void findAnyNode(List<NodeInfo> preferred, Consumer<@Nullable NodeInfo> callback) {
         List<NodeInfo> candidates = new ArrayList<>(preferred);
-        candidates.addAll(plan.spares());
+        // The shards of a lost machine have nearly the same spares, and one alone would saturate.
+        List<NodeInfo> spares = new ArrayList<>(plan.spares());
+        Collections.rotate(spares, plan.getShardId());
+        spares.sort(createPreferenceOrder());
+        candidates.addAll(spares);
         probeNext(
                 candidates.iterator(),
                 callback,
@@ -69,6 +73,12 @@ public final class CandidateSearch {
         onExhausted.run();
     }
 
+    private Comparator<NodeInfo> createPreferenceOrder() {
+        return Comparator.comparing(NodeInfo::isSecondary)
+                .thenComparing(node -> !node.region().equals(self.region()))
+                .thenComparing(node -> !node.site().equals(self.site()));
+    }
+
     private List<NodeInfo> sampleTopology() {
         List<NodeInfo> nodes = new ArrayList<>();
         for (Topology.NodeEntry entry : router.getTopology().getSnapshot().getNodes()) {
@@ -78,9 +88,7 @@ public final class CandidateSearch {
         }
         Collections.shuffle(nodes, router.getLoop().getRandom());
         List<NodeInfo> sample = new ArrayList<>(nodes.stream()
-                .sorted(Comparator.comparing(NodeInfo::isSecondary)
-                        .thenComparing(node -> !node.region().equals(self.region()))
-                        .thenComparing(node -> !node.site().equals(self.site())))
+                .sorted(createPreferenceOrder())
                 .filter(isUseful)
                 .limit(NEAREST_CANDIDATE_COUNT)
                 .toList());

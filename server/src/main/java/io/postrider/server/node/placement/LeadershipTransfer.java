@@ -35,6 +35,9 @@ public final class LeadershipTransfer {
     /** A node that has just started can serve this rate before its code is compiled. */
     private static final int COLD_MESSAGES_PER_SECOND = 2000;
 
+    /** Below this rate, the successor repeats the uncommitted runs within milliseconds. */
+    private static final int MIN_HANDOVER_MESSAGES_PER_SECOND = 200;
+
     /** A pause of this length restarts the wait of a node that has failed repeatedly. */
     private static final int MIN_PAUSE_MS = 100;
 
@@ -49,7 +52,6 @@ public final class LeadershipTransfer {
     private long targetId;
     private long warmUpMs;
     private int transferCount;
-    private boolean isBusy;
 
     public LeadershipTransfer(LoopContext loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
         this.backoff = backoff;
@@ -81,7 +83,7 @@ public final class LeadershipTransfer {
     void returnLeadership(ShardPlan plan, ReplicaStatus status) {
         Follower target = status.followers().stream()
                 .filter(follower -> follower.isVoter() && follower.node().id() == plan.getDesiredLeaderId())
-                .filter(follower -> follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS)
+                .filter(follower -> follower.silenceMs() < ReplicaStatus.SILENCE_TIMEOUT_MS)
                 .findAny()
                 .orElse(null);
         Delay ownDelay = SlowLeaderCheck.getCommitDelay(loop, status);
@@ -98,8 +100,7 @@ public final class LeadershipTransfer {
         boolean isFirstOffer = caughtUpAge == null;
         if (isFirstOffer) {
             caughtUpAge = new Stopwatch(loop.getRouter().getLoop());
-            isBusy = (countAcceptedMessages() - initialMessageCount) * 1000
-                    > COLD_MESSAGES_PER_SECOND * termAge.getElapsedMs();
+            boolean isBusy = isRateAbove(COLD_MESSAGES_PER_SECOND);
             warmUpMs = Math.max(
                     isBusy ? backoff.getBusyShardDelayMs() : backoff.getDelayMs(),
                     isBusy ? loop.getConfig().settings().warmUpMs() : 0);
@@ -118,6 +119,10 @@ public final class LeadershipTransfer {
                         && target.delay().highMs() > Math.max(MIN_PAUSE_MS, 2L * ownDelay.highMs()));
     }
 
+    private boolean isRateAbove(int messagesPerSecond) {
+        return (countAcceptedMessages() - initialMessageCount) * 1000 > messagesPerSecond * termAge.getElapsedMs();
+    }
+
     private boolean isTargetWarm() {
         return caughtUpAge != null && caughtUpAge.getElapsedMs() >= warmUpMs;
     }
@@ -132,7 +137,7 @@ public final class LeadershipTransfer {
         pendingOffer = router.callNode(target, replica.getShardId(), offer, OFFER_TIMEOUT_MS, response -> {
             if (!(response instanceof Response.Done) || !isTargetWarm()) {
                 scheduleNextOffer();
-            } else if (isBusy) {
+            } else if (isRateAbove(MIN_HANDOVER_MESSAGES_PER_SECOND)) {
                 shard.prepareHandover();
                 pendingOffer = router.getLoop()
                         .schedule(ShardService.HANDOVER_MS, TimeUnit.MILLISECONDS, () -> startTransfer(target));

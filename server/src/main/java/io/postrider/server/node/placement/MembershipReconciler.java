@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  * leader cannot know that the others will survive the change. Every membership thus tolerates the loss of one machine.
  */
 public final class MembershipReconciler {
-    public static final int SILENCE_TIMEOUT_MS = 2000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipReconciler.class);
     private static final int LEARNER_TIMEOUT_MS = 10_000;
@@ -39,6 +38,9 @@ public final class MembershipReconciler {
 
     private @Nullable Stopwatch learnerCaughtUpAge;
     private long lastSearchPlanVersion = -1;
+
+    /** A node with a hung disk answers pings, so the next search for a substitute skips it. */
+    private long failedLearnerId;
 
     private boolean isSearching;
     private boolean isStopped;
@@ -60,7 +62,7 @@ public final class MembershipReconciler {
     }
 
     public static List<NodeInfo> listSilentNodes(ReplicaStatus status) {
-        return listSilentNodes(status, SILENCE_TIMEOUT_MS);
+        return listSilentNodes(status, ReplicaStatus.SILENCE_TIMEOUT_MS);
     }
 
     private static List<NodeInfo> listSilentNodes(ReplicaStatus status, int minSilenceMs) {
@@ -117,7 +119,10 @@ public final class MembershipReconciler {
 
     private void advanceLearner(ShardPlan plan, ReplicaStatus status, Follower learner) {
         NodeInfo node = learner.node();
-        if (learner.silenceMs() >= LEARNER_TIMEOUT_MS || !isImprovement(plan, status, node)) {
+        if (Math.max(learner.silenceMs(), learner.stallMs()) >= LEARNER_TIMEOUT_MS) {
+            failedLearnerId = node.id();
+            removeMember(plan, node);
+        } else if (!isImprovement(plan, status, node)) {
             removeMember(plan, node);
         } else if (learner.isCaughtUp()) {
             promoteLearner(plan, status, node, choosePredecessor(plan, status, node));
@@ -131,7 +136,7 @@ public final class MembershipReconciler {
             replica.confirmLeadership(() -> {});
         }
         // A fourth voter raises the quorum, so those that stay must have responded since the learner caught up.
-        long maxSilenceMs = Math.min(learnerCaughtUpAge.getElapsedMs(), SILENCE_TIMEOUT_MS);
+        long maxSilenceMs = Math.min(learnerCaughtUpAge.getElapsedMs(), ReplicaStatus.SILENCE_TIMEOUT_MS);
         if (status.followers().stream()
                 .filter(follower -> predecessor == null || follower.node().id() != predecessor.id())
                 .anyMatch(follower -> follower.silenceMs() >= maxSilenceMs)) {
@@ -175,15 +180,26 @@ public final class MembershipReconciler {
                 config.node(),
                 loop.getRouter(),
                 plan,
-                node -> !isStopped && isImprovement(plan, replica.getStatus(), node));
+                node -> !isStopped
+                        && !(needsSubstitute && node.id() == failedLearnerId)
+                        && isImprovement(plan, replica.getStatus(), node));
         if (needsSubstitute) {
-            search.findAnyNode(plan.desired(), node -> finishSearch(plan, node));
+            search.findAnyNode(plan.desired(), node -> onSearchResult(plan, node));
         } else {
-            search.findNode(plan.desired(), node -> finishSearch(plan, node));
+            search.findNode(plan.desired(), node -> onSearchResult(plan, node));
+        }
+    }
+
+    private void onSearchResult(ShardPlan plan, @Nullable NodeInfo node) {
+        if (node == null) {
+            finishSearch(plan, null);
+        } else {
+            replica.compactLog(() -> finishSearch(plan, isStopped ? null : node));
         }
     }
 
     private void finishSearch(ShardPlan plan, @Nullable NodeInfo node) {
+        failedLearnerId = 0;
         isSearching = false;
         lastSearchPlanVersion = plan.version();
         lastSearchAge.restart();
@@ -237,8 +253,11 @@ public final class MembershipReconciler {
 
     private Fitness getFitness(ShardPlan plan, ReplicaStatus status, NodeInfo node) {
         int delayMs = config.settings().repairDelayMs();
-        if (node.isIn(listSilentNodes(status, delayMs))
-                && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
+        // A write can take seconds on a disk that is only busy.
+        boolean isLost = status.followers().stream()
+                .anyMatch(follower -> follower.node().id() == node.id()
+                        && (follower.silenceMs() >= delayMs || follower.stallMs() >= 2L * delayMs));
+        if (isLost && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
             return Fitness.LOST;
         }
         if (plan.leavingIds().contains(node.id())) {

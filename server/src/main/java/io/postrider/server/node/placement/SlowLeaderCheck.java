@@ -53,8 +53,7 @@ public final class SlowLeaderCheck {
     static Delay getCommitDelay(LoopContext loop, ReplicaStatus status) {
         Delay local = loop.getHost().getDelayMonitor().getDelay();
         List<Delay> delays = status.followers().stream()
-                .filter(follower ->
-                        follower.isVoter() && follower.silenceMs() < MembershipReconciler.SILENCE_TIMEOUT_MS)
+                .filter(follower -> follower.isVoter() && follower.silenceMs() < ReplicaStatus.SILENCE_TIMEOUT_MS)
                 .map(Follower::delay)
                 .toList();
         return new Delay(
@@ -115,7 +114,8 @@ public final class SlowLeaderCheck {
             return;
         }
         Stopwatch roundTrip = new Stopwatch(loop.getRouter().getLoop());
-        callNode(other, new ClusterRequest.Ping(), PING_TIMEOUT_MS, response -> {
+        // A ping would wait for a check of the slow leader.
+        callNode(other, new ClusterRequest.GetCachedPlan(), PING_TIMEOUT_MS, response -> {
             long latencyMs = roundTrip.getElapsedMs()
                     + loop.getHost().getDelayMonitor().getDelay().highMs();
             responder.accept(
