@@ -52,7 +52,6 @@ class BriefcaseTest {
             b.meter = new (class Meter {})()              | briefcase.meter: it is an instance of Meter
             b.map = new Map([['key', Symbol('s')]])       | briefcase.map[key]: it is Symbol(s)
             b.pattern = /a/                               | it is an instance of RegExp
-            b.context = ctx                               | briefcase.context: it is ctx
             b.proxy = new Proxy({}, {})                   | it is a Proxy
             b.lazy = { get value() { return 1; } }        | its property 'value' is not
             b[Symbol('key')] = 1                          | its property 'Symbol(key)' is not
@@ -62,7 +61,8 @@ class BriefcaseTest {
     void valueThatCannotBeRestoredFailsTheCommit(String statement, String expected) {
         assertThat(TestGroup.runStatements("const b = ctx.briefcase; " + statement))
                 .isInstanceOfSatisfying(TaskResult.Failed.class, failure -> {
-                    assertThat(failure.completedCount()).isEqualTo(1);
+                    // A limit is checked by the commit, and any other refusal ends the run itself.
+                    assertThat(failure.completedCount()).isEqualTo(expected.matches("nesting.*|max.*") ? 1 : 0);
                     assertThat(failure.message()).contains(expected);
                 });
     }

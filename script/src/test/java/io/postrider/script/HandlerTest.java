@@ -146,9 +146,9 @@ class HandlerTest {
     }
 
     @Test
-    void thrownPrimitiveIsReportedAtTheStartOfItsHandler() {
+    void thrownPrimitiveIsReportedAtItsLine() {
         assertThat(TestGroup.runStatements("throw 'plain text'"))
-                .isEqualTo(new TaskResult.Failed(0, 0, "plain text", "    at onMessage (group 'check', line 1)"));
+                .isEqualTo(new TaskResult.Failed(0, 0, "plain text", "    at onMessage (group 'check', line 2)"));
     }
 
     @Test

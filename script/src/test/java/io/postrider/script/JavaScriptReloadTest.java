@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.script.definition.DefinitionChecker;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A JavaScript handler's result must not depend on when its briefcase is committed and loaded. */
 class JavaScriptReloadTest {
@@ -120,9 +123,11 @@ class JavaScriptReloadTest {
 
     void compareProgram(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
+        // The WeakMap makes the binding check the briefcase after each run.
         String cases = IntStream.range(0, STATEMENT_COUNT)
                 .mapToObj(index -> "case " + index + ": { " + generateStatement(random) + "; break; }")
-                .collect(Collectors.joining("\n", "// seed " + seed + "\n", ""));
+                .collect(Collectors.joining(
+                        "\n", (seed % 2 == 0 ? "case -2: new WeakMap(); " : "") + "// seed " + seed + "\n", ""));
         List<List<Integer>> bodies = Stream.concat(
                         Stream.generate(() -> List.of(random.nextInt(STATEMENT_COUNT), random.nextInt(3)))
                                 .limit(24),
@@ -131,13 +136,30 @@ class JavaScriptReloadTest {
         ReloadComparison.compareSchedules(defineGroup(PROGRAM.replace("CASES", cases)), bodies);
     }
 
-    /** These values either survive a reload or fail the commit; none may change silently. */
+    /** These values either survive a reload, or fail their run even if the next run removes them before a commit. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             Object.assign([1], { extra: 2 })                          | value.extra
             Object.assign(new Map(), { extra: 2 })                    | value.extra
             Object.assign(new Date(0), { extra: 2 })                  | value.extra
             Object.assign(new Uint8Array(1), { extra: 2 })            | value.extra
+            Object.assign(new Float64Array(5000), { extra: 2 })       | value.extra
+            Object.defineProperty([], 'hidden', { value: 1 })         | value.hidden
+            Object.defineProperty(new Map(), 'hidden', { value: 1 })  | value.hidden
+            Object.defineProperty(new Set(), 'hidden', { value: 1 })  | value.hidden
+            Object.defineProperty(new Int8Array(5000), 'hidden', { value: 1 }) | value.hidden
+            Object.defineProperty([1], 0, { writable: false })        | Reflect.set(value, 0, 2)
+            Object.defineProperty([1], 'length', { writable: false }) | Reflect.set(value, 1, 2)
+            Object.defineProperty(new Error(), 'code', { value: 1 })  | Reflect.set(value, 'code', 2)
+            new Uint8Array(Object.assign(new ArrayBuffer(1), { extra: 2 })) | value.buffer.extra
+            ((parts) => parts)`text`                                  | value.raw
+            () => 1                                                   | value()
+            [1].map((element) => () => element)                       | value[0]()
+            ({ method() { return 1; } })                              | value.method()
+            this.onMessage.bind(this)                                 | typeof value
+            new Map([[1, 2]]).keys()                                  | value.next().value
+            new TextDecoder()                                         | value.encoding
+            ({})['to' + 'String']                                     | value === Object.prototype.toString
             'ab'.match(/(?<last>b)/)                                  | value.index + value.groups?.last
             ({ [Symbol.for('key')]: 1 })                              | value[Symbol.for('key')]
             Object.defineProperty({}, 'hidden', { value: 1 })         | value.hidden
@@ -169,10 +191,40 @@ class JavaScriptReloadTest {
         try (TestGroup group = new TestGroup(definition)) {
             if (group.handle(0) instanceof TaskResult.Failed failure) {
                 assertThat(failure.message()).contains("cannot encode briefcase");
+                assertThat(group.handle(0, 1)).isEqualTo(failure);
                 return;
             }
         }
         ReloadComparison.compareSchedules(definition, List.of(0, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Date.now()", "new Date()", "Date()", "Math.random()"})
+    void constantDoesNotDependOnItsWorker(String expression) {
+        String source = "{ constant: %s, onMessage(message, ctx) { ctx.briefcase = JSON.stringify(this.constant); } }"
+                .formatted(expression);
+        assertThat(Fixtures.prepare(defineGroup(source), Slice.EMPTY))
+                .contains("line 1", "a constant cannot depend on");
+        ReloadComparison.compareSchedules(defineGroup(DefinitionChecker.BUNDLE_PREFIX + source), List.of(0));
+    }
+
+    /** Only a check after each run could see the excessive depth that the second run removes. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for (const key of ctx.params.steps.slice(1).keys()) if (key) { break; }",
+                "[...new Set([1]).values()].sort((a, b) => a - b).map(function (a) { return a; })",
+                "const twice = (n) => 2 * n; [twice(1)].map(twice)",
+                "/['(]/.test(`a ${ctx.mailbox.split(/b/)} => class`) // Proxy's",
+                "new TextDecoder().decode(new Uint8Array(Object.keys(Object.create(null))))"
+            })
+    void ordinaryCodeIsNotCheckedAfterEachRun(String statement) {
+        try (TestGroup group = new TestGroup(
+                defineGroup(
+                        "{ onMessage(message, ctx) { if (message.body < 0) { " + statement
+                                + "\n} ctx.briefcase = 0; for (let depth = 0; depth < message.body; depth++) ctx.briefcase = [ctx.briefcase]; } }"))) {
+            assertThat(group.handle(100, 0).completedCount()).isPositive();
+        }
     }
 
     private static String generateStatement(SplittableRandom random) {

@@ -37,8 +37,7 @@ class RunLimitTest {
         try (TestGroup group = new TestGroup(Fixtures.defineGroup(source, Map.of(), timeoutMs))) {
             assertThat(group.handle(true)).isInstanceOfSatisfying(TaskResult.Failed.class, failure -> {
                 assertThat(failure.message()).contains(expected);
-                assertThat(failure.stack())
-                        .contains(expected.matches("timeoutMs.*|out of memory") ? "line 1" : "line 3");
+                assertThat(failure.stack()).contains("line 3");
             });
             group.commit(false);
             assertThat(group.getBriefcase()).isEqualTo("alive");

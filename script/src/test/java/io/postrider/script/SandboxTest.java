@@ -141,10 +141,10 @@ class SandboxTest {
             onMessage() { let 1; }                             | line 2: SyntaxError
             async onMessage() {}                               | line 2: function 'onMessage' is async
             onMessage() { import('a'); }                       | line 2: 'import' is not available
-            *onMessage() {}                                    | handler 'onMessage' is a generator
-            onMesage() {}                                      | at onMesage (group 'check', line 2)
+            *onMessage() {}                                    | line 2: handler 'onMessage' is a generator
+            onMesage() {}                                      | line 2: unknown handler 'onMesage'
             onMesage() {}                                      | unknown handler 'onMesage'
-            createBriefCase() {}                               | unknown handler 'createBriefCase'
+            createBriefCase() {}                               | line 2: unknown handler 'createBriefCase'
             onMessage: 5                                       | handler 'onMessage' is 5
             next: (() => { let n = 0; return () => n++; })()   | a member is a closure
             next: ((n) => () => n++)(0)                        | a member is a closure

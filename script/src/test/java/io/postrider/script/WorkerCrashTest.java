@@ -60,8 +60,9 @@ class WorkerCrashTest {
     @Test
     void killDuringACodeCheckDoesNotRefuseTheDefinition() throws Exception {
         evaluateHooks("{}", "allowMove").join();
-        GroupDefinition definition =
-                Fixtures.defineGroup("{ onMessage: (() => { " + BUSY_LOOP + " return () => {}; })() }");
+        // An initializer cannot read the clock.
+        GroupDefinition definition = Fixtures.defineGroup(
+                "{ sum: (() => { let sum = 0; for (let n = 0; n < 6e8; n++) sum = Math.imul(sum, sum) ^ n; return sum; })() }");
 
         String refusal = killWorkerDuring(() -> {
             CompletableFuture<String> result = new CompletableFuture<>();

@@ -72,7 +72,7 @@ final class CodePreparer {
                 acceptedCodeHashes.put(definition.codeHash(), true);
                 reportOutcome(definition, null);
             } else if (batch.results.getFirst() instanceof TaskResult.Failed failure) {
-                reportOutcome(definition, (failure.message() + "\n" + failure.stack()).strip());
+                reportOutcome(definition, StackTraces.prependLocation(failure.stack(), failure.message()));
             } else if (attemptNumber < MAX_ATTEMPT_COUNT) {
                 evaluateCode(definition, attemptNumber + 1);
             } else {

@@ -129,7 +129,7 @@ final class RemoteWorker implements HandlerWorker {
         private final WorkerProcess process;
         private final ResultAdmission admission = new ResultAdmission(loop);
         private final SlotTable slots = new SlotTable();
-        private final RequestWriter requests = new RequestWriter(slots, location);
+        private final RequestWriter requests = new RequestWriter(slots, location, mode == Mode.DEDICATED);
         private final ResultReader results = new ResultReader(slots, requests::unloadSlot);
         private @Nullable LocalSocket socket;
         private boolean isConnected;
@@ -138,6 +138,7 @@ final class RemoteWorker implements HandlerWorker {
         private int silentSeconds;
         private int suspectTaskIndex = -1;
         private int suspectCompletedCount;
+        private String suspectFrame = "";
 
         IsolateConnection(boolean ownsProcess) {
             this.ownsProcess = ownsProcess;
@@ -197,6 +198,7 @@ final class RemoteWorker implements HandlerWorker {
             }
             suspectTaskIndex = taskIndex;
             suspectCompletedCount = Math.max(0, input.readVarInt());
+            suspectFrame = input.readString();
             if (frame == Frame.LARGE_RESULT) {
                 int byteCount = Integer.parseInt(input.readString());
                 return () -> admission.answerRequest(Objects.requireNonNull(socket), byteCount);
@@ -309,7 +311,7 @@ final class RemoteWorker implements HandlerWorker {
                     suspectTaskIndex,
                     completedCount,
                     reason,
-                    StackTraces.formatStack("", entry.definition, task.handler));
+                    StackTraces.formatStack(suspectFrame, entry.definition, task.handler));
         }
 
         private void addCodeHash(WorkBatch batch, int taskIndex, List<String> codeHashes) {

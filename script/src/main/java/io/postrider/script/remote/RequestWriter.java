@@ -35,6 +35,7 @@ final class RequestWriter {
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
     private final SlotTable slots;
+    private final boolean tracesLines;
     private final Map<String, Integer> codeNumbers = new HashMap<>();
     private final IdentityHashMap<GroupDefinition, Integer> definitionNumbers = new IdentityHashMap<>();
     private final ByteWriter tasks = new ByteWriter();
@@ -45,7 +46,8 @@ final class RequestWriter {
     private ByteWriter commands = new ByteWriter();
     private long definitionBytes;
 
-    RequestWriter(SlotTable slots, NodeInfo location) {
+    RequestWriter(SlotTable slots, NodeInfo location, boolean tracesLines) {
+        this.tracesLines = tracesLines;
         this.slots = slots;
         commands.writeByte(Command.LOCATION.ordinal());
         new ValueWriter(commands)
@@ -193,6 +195,7 @@ final class RequestWriter {
         new ValueWriter(commands)
                 .writeString(DefinitionChecker.normalizeText(new String(code.content(), StandardCharsets.UTF_8)));
         commands.writeBoolean(code.className().equals(RemoteControllers.CLASS_NAME));
+        commands.writeBoolean(tracesLines);
         definitionBytes += code.content().length;
         return codeNumbers.size();
     }

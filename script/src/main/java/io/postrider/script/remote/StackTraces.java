@@ -5,6 +5,8 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.script.definition.SourceMap;
 import io.postrider.script.worker.FailureText;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,11 +17,13 @@ final class StackTraces {
             Pattern.compile("^    at (.*) \\(definition:(\\d{1,9})\\)$", Pattern.MULTILINE);
     private static final Pattern MEMBER_NAME = Pattern.compile("[a-z]\\w+");
 
+    private static final Pattern THROWN_VALUE = Pattern.compile("\\bthrow\\b(?!\\s*(new )?\\w*Error\\b)");
+
     private StackTraces() {}
 
     /**
-     * V8 has no frames for a stopped run or a thrown primitive. The result is then the first line of {@code handler}, or of the
-     * member whose name is {@code stack}.
+     * Without frames, the result is the first line of {@code handler}, or of the member whose name is {@code stack}. The name
+     * {@code throw} stands for a thrown value that is not an error.
      */
     static String formatStack(String stack, GroupDefinition definition, Handler handler) {
         SourceMap sourceMap = RemoteControllers.createSourceMap(definition);
@@ -33,16 +37,36 @@ final class StackTraces {
         if (!frames.isEmpty()) {
             return FailureText.truncate(frames);
         }
-        String names = MEMBER_NAME.matcher(stack).matches()
+        String source = new String(definition.code().content(), StandardCharsets.UTF_8);
+        boolean isThrownValue = stack.equals("throw");
+        List<MatchResult> statements =
+                isThrownValue ? THROWN_VALUE.matcher(source).results().limit(2).toList() : List.of();
+        if (statements.size() == 1) {
+            return formatFrame(
+                    handler.getFunctionName(),
+                    sourceMap.formatLocation(
+                            countLines(source, statements.getFirst().end())));
+        }
+        String names = MEMBER_NAME.matcher(stack).matches() && !isThrownValue
                 ? stack
                 : handler.getFunctionName() + (handler == Handler.ATTACH ? "|createBriefcase" : "");
-        String source = new String(definition.code().content(), StandardCharsets.UTF_8);
         Matcher member =
                 Pattern.compile("(?<![.\\w])(" + names + ")['\"]?\\s*[:(]").matcher(source);
         return member.find()
-                ? formatFrame(member.group(1), sourceMap.formatLocation((int)
-                        source.substring(0, member.end(1)).lines().count()))
+                ? formatFrame(member.group(1), sourceMap.formatLocation(countLines(source, member.end(1))))
                 : "";
+    }
+
+    /** Returns {@code message} after the location of the first frame of a formatted stack, if it has one. */
+    static String prependLocation(String stack, String message) {
+        return stack.lines()
+                .findFirst()
+                .map(frame -> frame.replaceFirst("^    at (?:[^(]* \\((.*)\\)$)?", "$1") + ": " + message)
+                .orElse(message);
+    }
+
+    private static int countLines(String source, int endOffset) {
+        return (int) source.substring(0, endOffset).lines().count();
     }
 
     private static String formatFrame(String functionName, String location) {

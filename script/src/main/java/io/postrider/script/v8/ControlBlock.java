@@ -20,6 +20,9 @@ final class ControlBlock {
     /** Changes when the binding replaces its output buffer. */
     static final int OUTPUT_VERSION = 6;
 
+    /** See {@link LineTracer}. */
+    static final int STATEMENT = 7;
+
     // The watchdog writes these, in a cache line of their own.
     static final int TICK_COUNT = 16;
     static final int SLOW_CODE_ID = 17;

@@ -26,7 +26,14 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
     void defineGlobals(long largeResultBytes) throws JavetException {
         try (V8ValueObject host = isolate.runtime.createV8ValueObject();
                 V8ValueObject limitValues = isolate.runtime.createV8ValueObject()) {
-            for (String name : List.of("checkEffect", "announceTask", "admitResult", "encodeText", "decodeText")) {
+            for (String name : List.of(
+                    "checkEffect",
+                    "announceTask",
+                    "admitResult",
+                    "encodeText",
+                    "decodeText",
+                    "instrumentSource",
+                    "getTracedFrame")) {
                 IJavetDirectCallable.NoThisAndResult<JavetException> function = arguments -> {
                     String result = callFunction(name, arguments);
                     return result == null
@@ -53,6 +60,8 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
         return switch (name) {
             case "checkEffect" -> checkEffect(isolate.getOutput(arguments[0].asInt(), arguments[1].asInt()));
             case "admitResult" -> resultAdmission.apply(arguments[0].asInt());
+            case "instrumentSource" -> isolate.tracer.instrumentSource(arguments[0].asString());
+            case "getTracedFrame" -> isolate.tracer.getFrame(isolate.control);
             case "encodeText" ->
                 new String(arguments[0].asString().getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
             case "decodeText" ->

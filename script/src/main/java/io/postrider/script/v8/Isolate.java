@@ -43,6 +43,7 @@ final class Isolate implements AutoCloseable {
 
     final V8Runtime runtime = V8Host.getV8Instance().createV8Runtime();
     final ControlBlock control;
+    final LineTracer tracer = new LineTracer();
     final List<JavetCallbackContext> callbacks = new ArrayList<>();
 
     private final Map<String, V8Module> modules = new HashMap<>();

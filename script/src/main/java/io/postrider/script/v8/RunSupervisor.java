@@ -209,6 +209,7 @@ final class RunSupervisor {
         frame.writeByte(kind.ordinal());
         frame.writeVarInt(control.getWord(ControlBlock.TASK_INDEX));
         frame.writeVarInt(control.getWord(ControlBlock.COMPLETED_COUNT));
+        frame.writeString(isolate.tracer.getFrame(control));
         frame.writeString(text);
         try {
             socket.write(ByteBuffer.wrap(frame.toByteArray())

@@ -40,7 +40,7 @@ public final class WorkerProtocol {
     public enum Command {
         /** The node, machine and site. */
         LOCATION,
-        /** Source text, and whether it is a controller. */
+        /** Source text, whether it is a controller, and whether {@link LineTracer} applies. */
         CODE,
         /** A code number, params and a timeout. */
         DEFINITION,
@@ -56,7 +56,7 @@ public final class WorkerProtocol {
     public enum Frame {
         /** Ends the request: its int32 duration in ms, and for each task with a result, its effects and then that result, as {@link Item}s. */
         RESULTS,
-        /** The index and completed count of the running task, which is blamed if the process exits. */
+        /** The index, completed count and traced frame of the running task, which is blamed if the process exits. */
         PROGRESS,
         /** Like {@link #PROGRESS}, for a task whose code is slow. */
         SLOW_CODE,

@@ -1,7 +1,8 @@
 import { isPooled } from './byte-pool.js';
 import { Encoder, InvalidValue } from './encoder.js';
 import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, Integrity, Tag } from './format.js';
-import { opaqueObjects } from './intrinsics.js';
+import { builtInObjects, opaqueObjects } from './intrinsics.js';
+import { irregularObjects } from './irregular-objects.js';
 import { parseIndex } from './traps.js';
 
 /** @import { Definition } from './definitions.js' */
@@ -9,8 +10,8 @@ import { parseIndex } from './traps.js';
 /** A bundle marks the classes that have private fields, which no codec can read. */
 const PRIVATE_FIELDS = Symbol.for('postrider.private');
 
-/** Listing the keys of a typed array creates a string for each element. */
-const MAX_LISTED_VIEW_LENGTH = 1024;
+const MAX_HIDDEN_ERROR_KEYS = 31;
+const setStack = Object.getOwnPropertyDescriptor(new Error(), 'stack')?.set;
 
 const BUILT_IN_PROTOTYPES = new Set([
   null,
@@ -103,29 +104,39 @@ export class BriefcaseEncoder extends Encoder {
     }
     let base = Object.getPrototypeOf(object);
     for (; base !== Object.prototype && !BUILT_IN_PROTOTYPES.has(base); base = Object.getPrototypeOf(base)) {
-      if (this.definition.findTableOfObject(base) === undefined)
+      if (builtInObjects.has(base) || this.definition.findTableOfObject(base) === undefined)
         throw new InvalidValue(`it is ${describeValue(object)}`);
       if (PRIVATE_FIELDS in object) throw new InvalidValue(`it is ${describeValue(object)}, which has private fields`);
     }
-    const symbols = Object.getOwnPropertySymbols(object);
-    if (symbols.length > 0) throw createPropertyError(symbols[0]);
-    if (base === Object.prototype || base === null) this.checkDescriptors(object);
-    else if (base === ArrayBuffer.prototype && Object.keys(object).length > 0)
-      throw createPropertyError(Object.keys(object)[0]);
+    if (this.mayHaveIrregularProperty(object)) this.checkDescriptors(object);
+
     return base;
+  }
+
+  /** A literal can have accessors, and the frozen array of a tagged template has a hidden property. @param {object} object */
+  mayHaveIrregularProperty(object) {
+    if (irregularObjects.has(object)) return true;
+    if (!this.definition.code.mayCreateUnstorableValue) return false;
+    const hasElements = ArrayBuffer.isView(object) || (Array.isArray(object) && Object.isExtensible(object));
+    return !hasElements || Object.getOwnPropertySymbols(object).length > 0;
   }
 
   /** @param {object} object */
   checkDescriptors(object) {
     const integrity = getIntegrity(object);
-    for (const key of Object.getOwnPropertyNames(object)) {
-      const { enumerable, writable, configurable } = /** @type {PropertyDescriptor} */ (
+    const hiddenKeyCount = object instanceof Error ? MAX_HIDDEN_ERROR_KEYS : 0;
+    Reflect.ownKeys(object).forEach((key, index) => {
+      if (ArrayBuffer.isView(object) && parseIndex(key) >= 0) return;
+      const { enumerable, writable, configurable, set } = /** @type {PropertyDescriptor} */ (
         Object.getOwnPropertyDescriptor(object, key)
       );
-      if (!enumerable || writable !== integrity < Integrity.FROZEN || configurable !== integrity < Integrity.SEALED) {
+      if (key === 'stack' && set === setStack && hiddenKeyCount > 0) return;
+      const isLength = key === 'length' && Array.isArray(object);
+      const isOrdinary =
+        isLength || ((enumerable || index < hiddenKeyCount) && configurable === integrity < Integrity.SEALED);
+      if (typeof key === 'symbol' || !isOrdinary || writable !== integrity < Integrity.FROZEN)
         throw createPropertyError(key);
-      }
-    }
+    });
   }
 
   /** Returns the keys that the content of `object` omits. @param {object} object @param {object | null} base */
@@ -133,7 +144,11 @@ export class BriefcaseEncoder extends Encoder {
     if (base === Object.prototype || base === null) return [];
     const isTypedArray = ArrayBuffer.isView(object) && base !== DataView.prototype;
 
-    if (isTypedArray ? Reflect.get(object, 'length') > MAX_LISTED_VIEW_LENGTH : object instanceof Error) return [];
+    // The fields of a subclass are defined without an assignment.
+    if (
+      isTypedArray ? !irregularObjects.has(object) && Object.getPrototypeOf(object) === base : object instanceof Error
+    )
+      return [];
     const keys = Object.keys(object);
     return isTypedArray || Array.isArray(object)
       ? keys.slice(keys.findLastIndex((key) => parseIndex(key) >= 0) + 1)
@@ -149,6 +164,7 @@ export class BriefcaseEncoder extends Encoder {
       return super.writeBinary(object, type, depth);
     }
     const buffer = type === ArrayBuffer ? object : object.buffer;
+    this.inspectObject(buffer);
     this.checkBuffer(buffer);
     if (buffer === object) super.writeBinary(object, type, depth);
     else if (object.byteLength === buffer.byteLength && this.canEmbedBuffer(buffer)) {
@@ -168,7 +184,7 @@ export class BriefcaseEncoder extends Encoder {
 
   /** @param {ArrayBuffer} buffer */
   canEmbedBuffer(buffer) {
-    return Object.isExtensible(buffer) && !this.positions?.has(buffer);
+    return Object.isExtensible(buffer) && Object.keys(buffer).length === 0 && !this.positions?.has(buffer);
   }
 
   /** @param {any} type @param {number} byteOffset @param {number} elementCount */

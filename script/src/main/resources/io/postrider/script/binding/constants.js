@@ -120,13 +120,14 @@ export class ConstantTable {
   /** @type {Map<string, number>} */
   duplicateCounts = new Map();
 
-  /** @param {string} rootName @param {any} root */
-  constructor(rootName, root) {
+  /** @param {string} rootName @param {any} root @param {Iterable<any>} otherObjects @param {string} otherPrefix */
+  constructor(rootName, root, otherObjects = [], otherPrefix = '') {
     this.addObject(rootName, root);
     // The iteration includes the entries that it adds, so it is breadth-first.
     for (const [object, path] of this.idsByObject) this.addChildren(path, object);
-    for (const object of root?.[MODULE_OBJECTS]?.keys() ?? []) {
-      if (!this.idsByObject.has(object)) this.addObject(nameModuleObject(object), object);
+    for (const object of otherObjects) {
+      if (isObject(object) && !this.idsByObject.has(object))
+        this.addObject(otherPrefix + nameModuleObject(object), object);
     }
   }
 

@@ -1,8 +1,8 @@
-// The `ctx` argument. One object serves all runs: a handler has nowhere to retain it.
+// The `ctx` argument. One object serves all runs.
 import { controlWords, host, limits, Word } from './control.js';
 import { Encoder } from './encoder.js';
 import { describeValue, isObject } from './format.js';
-import { opaqueObjects } from './intrinsics.js';
+import { builtInObjects } from './intrinsics.js';
 import { displayValue, printSource } from './printer.js';
 import { Item, output as sharedOutput } from './protocol.js';
 
@@ -208,7 +208,5 @@ const accessors = {
 // V8 stores a literal with accessors as a hash table, and could then not inline them.
 export const context = Object.defineProperties({}, Object.getOwnPropertyDescriptors(accessors));
 
-for (const { get, set } of Object.values(Object.getOwnPropertyDescriptors(context))) [get, set].forEach(Object.freeze);
-for (const [name, method] of Object.entries(methods))
-  Object.defineProperty(context, name, { value: Object.freeze(method) });
-opaqueObjects.set(Object.freeze(context), 'ctx, which is valid only during its run');
+for (const [name, method] of Object.entries(methods)) Object.defineProperty(context, name, { value: method });
+builtInObjects.add(context);

@@ -8,6 +8,7 @@ export const Word = Object.freeze({
   CODE_ID: 4,
   CODE_RUN_COUNT: 5,
   OUTPUT_VERSION: 6,
+  STATEMENT: 7,
   TICK_COUNT: 16,
   SLOW_CODE_ID: 17,
 });
@@ -25,6 +26,8 @@ export const controlWords = words;
  * @type {{
  *   checkEffect(start: number, end: number): string | null,
  *   announceTask(): void,
+ *   instrumentSource(source: string): string,
+ *   getTracedFrame(): string,
  *   admitResult(byteCount: number): string,
  *   encodeText(text: string): string,
  *   decodeText(binary: string, encoding: string, isFatal: boolean, isLast: boolean): string | null,

@@ -1,9 +1,11 @@
 import { BUFFER_ACCESS } from './byte-pool.js';
+import { evaluateDeterministically } from './clock.js';
 import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
-import { callUntimed } from './control.js';
+import { callUntimed, controlWords, host, Word } from './control.js';
 import { Decoder } from './decoder.js';
+import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
-import { DEFINITION_FILE } from './intrinsics.js';
+import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
 
 /** In the order of Handler.java. */
 const HANDLER_NAMES = ['onAttach', 'onMessage', 'onTimer', 'onArrival', 'onFailover', 'migrateBriefcase', 'onDetach'];
@@ -25,7 +27,20 @@ const CONTROLLER_MEMBERS = {
   ],
 };
 
+const BUNDLE_PREFIX = '/* bundle */';
+const BUILT_IN_PREFIX = 'built-in ';
+const { STATEMENT } = Word;
+const words = controlWords;
 const evaluateScript = Reflect.get(globalThis, 'eval');
+
+/** @type {ConstantTable | null} */
+let builtInConstants = null;
+
+/** LineTracer.java inserts the calls. @param {number} number */
+function traceStatement(number) {
+  words[STATEMENT] = number;
+}
+builtInObjects.add(traceStatement);
 
 /** A problem that is reported without the name of an error type. */
 export class Refusal {
@@ -51,19 +66,27 @@ export class Code {
   /** @type {ConstantTable | null} */
   constants = null;
 
-  /** @param {string} source @param {boolean} isController */
-  constructor(source, isController) {
+  mayCreateUnstorableValue = false;
+
+  /** @param {string} source @param {boolean} isController @param {boolean} isTraced */
+  constructor(source, isController, isTraced) {
+    this.isTraced = isTraced;
     this.source = source;
     this.allowsPooledBytes = !BUFFER_ACCESS.test(source);
     this.isController = isController;
   }
 
   evaluate() {
-    const object = evaluateScript(`'use strict';(${this.source}\n)\n//# sourceURL=${DEFINITION_FILE}`);
+    const source = this.isTraced ? callUntimed(() => host.instrumentSource(this.source)) : this.source;
+    const createObject = evaluateScript(`'use strict';(__trace)=>(${source}\n)\n//# sourceURL=${DEFINITION_FILE}`);
+    const object = evaluateDeterministically(this.source.startsWith(BUNDLE_PREFIX), () => createObject(traceStatement));
     if (!isObject(object)) throw new Refusal('the source text must be one object expression');
     for (const [name, member] of Object.entries(object)) this.checkMember(name, member);
     this.moduleObjects = Reflect.get(object, MODULE_OBJECTS);
-    if (this.moduleObjects === undefined) freezeDeeply('definition', object);
+    const constants = this.moduleObjects ?? new Map();
+    if (this.moduleObjects === undefined) freezeDeeply('definition', object, constants);
+    this.mayCreateUnstorableValue =
+      !this.isController && callUntimed(() => mayCreateUnstorableValue(this.source, constants.keys()));
     for (const [member, isReadOnly] of this.moduleObjects ?? []) {
       if (isReadOnly) (ArrayBuffer.isView(member) ? Object.preventExtensions : Object.freeze)(member);
     }
@@ -124,15 +147,22 @@ export class Definition {
   /** Returns the table that has `object`, if it is a constant or a part of the params. @param {object} object */
   findTableOfObject(object) {
     if (Object.isExtensible(object) && !this.code.moduleObjects?.has(object)) return undefined;
+    if (builtInObjects.has(object)) return this.getTableOfId(BUILT_IN_PREFIX);
     return [this.getTableOfId('this'), this.getTableOfId('params')].find((table) => table.idsByObject.has(object));
   }
 
   /** Most briefcases hold no constant, so a table is built at its first use. @param {string} id @returns {ConstantTable} */
   getTableOfId(id) {
+    if (id.startsWith(BUILT_IN_PREFIX)) {
+      builtInConstants ??= callUntimed(() => new ConstantTable('', null, builtInObjects, BUILT_IN_PREFIX));
+      return builtInConstants;
+    }
     const isParam = id.startsWith('params');
     const owner = isParam ? this : this.code;
     owner.constants ??= callUntimed(() =>
-      isParam ? new ConstantTable('params', this.params) : new ConstantTable('this', this.code.object),
+      isParam
+        ? new ConstantTable('params', this.params)
+        : new ConstantTable('this', this.code.object, this.code.moduleObjects?.keys()),
     );
     return owner.constants;
   }

@@ -1,9 +1,11 @@
 // Removes the globals that handlers must not use, and makes all other built-in objects immutable.
 import { hidePools } from './byte-pool.js';
+import { replaceClock } from './clock.js';
 import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
 import { Decoder } from './decoder.js';
 import { Encoder } from './encoder.js';
 import { defineValue, ERROR_TYPES, isObject, MAX_DEPTH } from './format.js';
+import { trackIrregularObjects } from './irregular-objects.js';
 import { TextDecoder, TextEncoder } from './text-encoding.js';
 
 /** The file name of a definition in stack traces. */
@@ -20,6 +22,9 @@ parseInt decodeURI decodeURIComponent encodeURI encodeURIComponent`.split(/\s/);
 
 /** @type {WeakMap<object, string>} Descriptions of the objects that look like data but cannot be stored. */
 export const opaqueObjects = new WeakMap();
+
+/** @type {Set<any>} The immutable objects that all handlers share. A computed property name can put any in a briefcase. */
+export const builtInObjects = new Set();
 
 /** @type {(value: unknown) => unknown} */
 export function structuredClone(value) {
@@ -138,6 +143,13 @@ export function restrictGlobals() {
   replaceMembers(Error, { prepareStackTrace, stackTraceLimit: 2 * MAX_FRAME_COUNT });
   replaceCollectionMethods();
   hidePools();
+  replaceClock();
+  const formatFunction = Function.prototype.toString;
+  replaceMembers(Function.prototype, {
+    toString() {
+      return formatFunction.call(this).replace(/__trace\(\d+\);/g, '');
+    },
+  });
   for (const name of Object.getOwnPropertyNames(Date.prototype).filter((key) => key.startsWith('set'))) {
     const mutator = Reflect.get(Date.prototype, name);
     replaceMembers(Date.prototype, {
@@ -157,8 +169,8 @@ export function restrictGlobals() {
     [].values().drop(0),
     Iterator.from(/** @type {any} */ ({ next() {} })),
   ];
-  /** @type {Set<unknown>} */
-  const objects = new Set([
+  trackIrregularObjects();
+  const roots = [
     globalThis,
     functionSamples,
     iterators,
@@ -166,7 +178,8 @@ export function restrictGlobals() {
     allowShadowing(Function.prototype, ['constructor', 'toString', 'bind']),
     allowShadowing(Array.prototype, ['toString']),
     ERROR_TYPES.map((type) => allowShadowing(type.prototype, ['constructor', 'name', 'message', 'toString'])),
-  ]);
+  ];
+  const objects = builtInObjects.add(roots);
   for (const object of objects) {
     if (!isObject(object)) continue;
     makeImmutable(object);

@@ -1,4 +1,5 @@
 // The entry points that Isolate.java calls. WorkerProtocol.java documents the request and the results.
+import { restoreClock } from './clock.js';
 import { taskState } from './context.js';
 import { beginStep, controlWords, host, limits, Phase, Word } from './control.js';
 import { BodyDecoder } from './byte-pool.js';
@@ -16,7 +17,7 @@ const MAX_FAILURE_LENGTH = 4096;
 /** A batch starts no task after this many time slices of a task. */
 const BATCH_SLICE_COUNT = 2;
 
-const { TASK_INDEX, COMPLETED_COUNT, TIMEOUT_MS, CODE_ID, CODE_RUN_COUNT, TICK_COUNT, SLOW_CODE_ID } = Word;
+const { TASK_INDEX, COMPLETED_COUNT, TIMEOUT_MS, CODE_ID, CODE_RUN_COUNT, TICK_COUNT, SLOW_CODE_ID, STATEMENT } = Word;
 const { ATTACH, MESSAGE, TIMER } = Handler;
 const { RUNTIME, COMMIT } = Phase;
 const { largeResultBytes } = limits;
@@ -57,7 +58,8 @@ function applyCommand(input) {
     slots[index]?.loadBriefcase(input);
   } else if (command === Command.DEFINITION) {
     definitions.push(new Definition(codes[input.readVarInt()], input.readBytes(), input.readVarInt()));
-  } else if (command === Command.CODE) codes.push(new Code(input.readString(), input.readByte() !== 0));
+  } else if (command === Command.CODE)
+    codes.push(new Code(input.readString(), input.readByte() !== 0, input.readByte() !== 0));
   else if (command === Command.FORGET_DEFINITIONS) definitions = [];
   else if (command === Command.FORGET_CODE) codes = [];
   else task.location = { node: input.readString(), machine: input.readString(), site: input.readString() };
@@ -77,6 +79,7 @@ function runTask(slot, taskPosition) {
   const { code } = definition;
   const handlerIndex = view.getUint8(taskPosition + 4);
   const runCount = view.getInt32(taskPosition + 8, true);
+  words[STATEMENT] = 0;
   if (batch.announcesTasks) host.announceTask();
   if (!definition.isEvaluated) {
     words[TIMEOUT_MS] = Math.max(definition.timeoutMs, limits.handlerTimeoutMs);
@@ -137,6 +140,7 @@ function abortTask(item, message, stack) {
     slots[slotIndex] = null;
   }
   resetEncoders();
+  restoreClock();
   output.position = batch.resultsEnd;
   writeResult(item);
   if (item !== Item.FAILED) return;
@@ -150,7 +154,8 @@ function failTask(thrown) {
   let stack = '';
   try {
     message = thrown instanceof Refusal ? thrown.message : displayValue(thrown);
-    if (thrown instanceof Refusal || thrown instanceof Error) stack = String(thrown.stack);
+    stack =
+      thrown instanceof Refusal || thrown instanceof Error ? String(thrown.stack) : host.getTracedFrame() || 'throw';
   } catch {}
   abortTask(Item.FAILED, message, stack);
 }
@@ -251,7 +256,7 @@ export function runBatch(byteCount) {
 export function resumeBatch(item, message) {
   beginStep(RUNTIME);
   if (words[TASK_INDEX] < batch.taskCount) {
-    abortTask(item, message, '');
+    abortTask(item, message, host.getTracedFrame());
     writeTicks();
     batch.resultsEnd = output.position;
     words[TASK_INDEX]++;

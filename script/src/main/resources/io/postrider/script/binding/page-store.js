@@ -5,7 +5,7 @@ import { ByteReader } from './byte-reader.js';
 import { ByteWriter, hasBytesAt } from './byte-writer.js';
 import { NativeMap } from './collections.js';
 import { Attribute, Integrity, Tag } from './format.js';
-import { BufferChain, Chain, NO_REFERENCES, Page, PROTOTYPES_BY_TAG, RootChain } from './page.js';
+import { BufferChain, Chain, NO_BYTES, NO_REFERENCES, Page, PROTOTYPES_BY_TAG, RootChain } from './page.js';
 import { PagedArray } from './paged-array.js';
 import { PagedTable } from './paged-table.js';
 
@@ -27,8 +27,9 @@ export class PageStore {
   chainsByValue = new NativeMap();
   /** @type {Set<Page>} */
   relinkedPages = new Set();
-  /** @type {Set<Page>} The pages that the current commit changes or deletes. */
+  /** @type {Set<Page>} The pages that the next commit changes or deletes. */
   changedPages = new Set();
+  isCommitted = false;
   nextId = ROOT_ID;
   byteCount = 0;
   /** About the size of the briefcase as one value, which maxBriefcaseBytes limits. */
@@ -43,6 +44,7 @@ export class PageStore {
 
   /** Reads a count, and an id and bytes for each page. @param {ByteReader} input */
   loadPages(input) {
+    this.isCommitted = true;
     const nextIds = [];
     for (let count = input.readVarInt(); count > 0; count--) {
       const page = new Page(input.readVarInt());
@@ -54,6 +56,7 @@ export class PageStore {
       page.entryCount = reader.readVarInt();
       page.entriesPosition = reader.readVarInt() + reader.position;
       page.bytes = reader.bytes;
+      page.isCommitted = true;
       this.pages.set(page.id, page);
       this.countBytes(page, 1);
     }
@@ -143,11 +146,8 @@ export class PageStore {
     return page.chain;
   }
 
-  /**
-   * Writes a count, and an id and bytes for each changed page. A deleted page has no bytes.
-   * @param {unknown} briefcase @param {PageEncoder} encoder @param {ByteWriter} output
-   */
-  commit(briefcase, encoder, output) {
+  /** Encodes what runs have used, and drops the decoded objects. @param {unknown} briefcase @param {PageEncoder} encoder */
+  storeChanges(briefcase, encoder) {
     const root = this.pages.get(ROOT_ID)?.chain ?? this.addObject(null, Tag.NULL, 0);
     root.value = briefcase;
     encoder.draftOpenChains(this);
@@ -159,17 +159,22 @@ export class PageStore {
     this.releaseReferences(releasedIds);
     if (2 * this.bytesSinceSweep > this.byteCount || this.valueBytes > encoder.maxBytes) this.sweepPages();
     encoder.checkStoreSize(this.valueBytes);
-    output.writeVarInt(this.changedPages.size);
-    for (const page of this.changedPages) {
-      const exists = this.pages.has(page.id);
-      output.writeVarInt(page.id);
-      output.writeVarInt(exists ? page.bytes.length : 0);
-      if (exists) output.writeRaw(page.bytes);
-    }
     for (const chain of this.openChains) chain.close();
     this.openChains = [];
     this.chainsByValue.clear();
     this.relinkedPages.clear();
+  }
+
+  /** Writes a count, and an id and bytes for each changed page. A deleted page has no bytes. @param {ByteWriter} output */
+  writeChanges(output) {
+    output.writeVarInt(this.changedPages.size);
+    for (const page of this.changedPages) {
+      output.writeVarInt(page.id);
+      output.writeVarInt(page.bytes.length);
+      output.writeRaw(page.bytes);
+      page.isCommitted = true;
+    }
+    this.isCommitted = true;
     this.changedPages.clear();
   }
 
@@ -267,6 +272,8 @@ export class PageStore {
   deletePage(page) {
     this.pages.delete(page.id);
     this.countBytes(page, -1);
-    this.changedPages.add(page);
+    page.bytes = NO_BYTES;
+    if (page.isCommitted) this.changedPages.add(page);
+    else this.changedPages.delete(page);
   }
 }

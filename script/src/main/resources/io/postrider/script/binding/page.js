@@ -6,7 +6,7 @@ import { Integrity, Tag } from './format.js';
 /** @import { Draft, PageEncoder } from './page-encoder.js' */
 /** @import { PageStore } from './page-store.js' */
 
-const NO_BYTES = new Uint8Array(0);
+export const NO_BYTES = new Uint8Array(0);
 /** @type {readonly number[]} */
 export const NO_REFERENCES = [];
 
@@ -26,6 +26,7 @@ export const PROTOTYPES_BY_TAG = new Map(
 export class Page {
   /** @type {Uint8Array} The committed form. */
   bytes = NO_BYTES;
+  isCommitted = false;
   entriesPosition = 0;
   entryCount = 0;
   /** The ids of the first pages of the objects to which the committed entries refer. */

@@ -38,6 +38,10 @@ function readLong(view, position) {
 /** Counts a completed run, and returns whether the task may start another. @param {number} endTick */
 function endRun(endTick) {
   checkIntrinsics();
+  if (task.slot.definition.code.mayCreateUnstorableValue) {
+    beginStep(Phase.COMMIT);
+    task.slot.checkBriefcase();
+  }
   words[COMPLETED_COUNT]++;
   task.runStartEffectBytes = task.effectBytes;
   return words[TICK_COUNT] < endTick && task.effectBytes < MAX_TASK_EFFECT_BYTES;

@@ -71,11 +71,25 @@ export class Slot {
   commitBriefcase() {
     if (!this.isOpen) return output.writeByte(BriefcaseForm.NONE);
     if ((this.store === null || this.store.byteCount < MAX_INLINE_BYTES / 2) && this.tryCommitWhole()) return;
-    output.writeByte(this.store === null ? BriefcaseForm.ALL_PAGES : BriefcaseForm.CHANGED_PAGES);
+    const store = this.storePages();
+    output.writeByte(store.isCommitted ? BriefcaseForm.CHANGED_PAGES : BriefcaseForm.ALL_PAGES);
+    store.writeChanges(output);
+    output.writeVarInt(store.valueBytes);
+  }
+
+  /** Throws what a commit would throw. */
+  checkBriefcase() {
+    const { position } = output;
+    if (this.store !== null || !this.tryCommitWhole()) this.storePages();
+    output.position = position;
+    if (!this.isOpen) this.openBriefcase();
+  }
+
+  storePages() {
     this.store ??= new PageStore(this.definition);
-    this.store.commit(this.briefcase, pageEncoder, output);
-    output.writeVarInt(this.store.valueBytes);
+    this.store.storeChanges(this.briefcase, pageEncoder);
     this.closeBriefcase();
+    return this.store;
   }
 
   tryCommitWhole() {

@@ -1,0 +1,145 @@
+// Finds the code that could leave a value in a briefcase that cannot be stored. Such a run must fail even if no commit
+// follows it, so the briefcases of this code are encoded after each run. The analysis is lexical, because a cold node cannot
+// wait for a parser, and reports whatever it does not recognize as harmless. See journal/unstorable-values.md.
+
+/** A comment, a string, a template, or a regular expression. */
+const LITERAL =
+  /\/\/.*|\/\*[\s\S]*?\*\/|(['"`])(?:\\[\s\S]|(?!\1)[^\\])*\1|(?=\/)(?<=(?:[(,=:[!&|?{};>]|\breturn)\s*)\/(?:\\.|\[(?:\\.|[^\]\\\n])*\]|[^/\\[\n])+\/\w*/g;
+const TOKEN = /[\w$]+|=>|\.\.\.|\S/g;
+const NAME = /^[\w$]/;
+/** StateTracker.java inserts these calls, which run only while a bundle loads. */
+const STATE_TRACKING = /__pr\.isLoading&&__pr\.track\(.*?\}\)/g;
+/** Any symbol except those of a bundle's runtime. A constant may hold one. */
+const SYMBOL = /\bSymbol\b(?!\.for\('postrider|\.iterator\]\(\),)/;
+
+/** @type {(text: string) => Set<string>} */
+const splitNames = (text) => new Set(text.split(/\s/));
+
+const UNSTORABLE_SOURCES =
+  splitNames(`Proxy WeakMap WeakSet Iterator Reflect globalThis arguments class # \` bind __proto__
+setPrototypeOf defineProperty defineProperties __defineGetter__ __defineSetter__ captureStackTrace getOwnPropertySymbols
+maxByteLength transfer transferToFixedLength`);
+const HELPER_TYPES = splitNames('RegExp TextEncoder TextDecoder');
+const WRAPPER_TYPES = splitNames('Boolean Number String');
+const ITERATOR_METHODS = splitNames('keys values entries matchAll');
+const BLOCK_KEYWORDS = splitNames('if for while switch catch');
+/** The built-in functions that do not retain a callback, a pattern or an iterator. */
+const CONSUMERS =
+  splitNames(`map flatMap filter reduce reduceRight forEach sort toSorted some every find findIndex findLast
+findLastIndex from fromEntries groupBy match matchAll replace replaceAll search split Map Set`);
+
+/** The tokens of one function or class. */
+class FunctionText {
+  /** @type {number[]} For each token, the index of the bracket that it closes or that encloses it, or -1. */
+  openings = [];
+
+  /** @param {string} source @param {Set<string>} consumers */
+  constructor(source, consumers) {
+    this.consumers = consumers;
+    /** @type {string[]} */
+    this.tokens = maskLiterals(source.replace(STATE_TRACKING, '')).replaceAll('?.', '.').match(TOKEN) ?? [];
+    const stack = [-1];
+    this.tokens.forEach((token, index) => {
+      this.openings.push(stack.at(-1) ?? -1);
+      if ('([{'.includes(token)) stack.push(index);
+      else if (')]}'.includes(token)) stack.pop();
+    });
+    this.bodyIndex = this.tokens.findIndex(
+      (_, index) => this.openings[index] < 0 && this.findFunctionStart(index) >= 0,
+    );
+  }
+
+  /** @param {number} index */
+  mayEscape(index) {
+    const { tokens, openings } = this;
+    const [previous, token, next] = [tokens[index - 1], tokens[index], tokens[index + 1]];
+    if (UNSTORABLE_SOURCES.has(token)) return index > 0;
+    if (HELPER_TYPES.has(token)) return tokens[openings.lastIndexOf(index + 1) + 1] !== '.' && !this.isConsumed(index);
+    if (WRAPPER_TYPES.has(token)) return previous === 'new';
+    if (token === 'Object')
+      return (
+        next === '(' || (tokens[index + 2] === 'create' && tokens.slice(index + 4, index + 6).join('') !== 'null)')
+      );
+    if (token === ']') return next === '(' && tokens[openings[index] - 1] !== 'this';
+    if (ITERATOR_METHODS.has(token)) {
+      const isCall = previous === '.' && next === '(' && tokens[index - 2] !== 'Object';
+      return isCall && tokens[index + 4] !== 'next' && !this.isConsumed(this.findOperandStart(index));
+    }
+    const start = this.findFunctionStart(index);
+    const isOwnMethod =
+      tokens[0] === 'class' && token === '{' && tokens[start] !== 'function' && openings[openings[index]] < 0;
+    return (
+      start >= 0 && index !== this.bodyIndex && !isOwnMethod && !this.isConsumed(start) && !this.isOnlyCalled(start)
+    );
+  }
+
+  /** Returns the first token of the function whose body starts at `index`, or -1. @param {number} index */
+  findFunctionStart(index) {
+    const { tokens } = this;
+    const hasParentheses = tokens[index - 1] === ')';
+    const start = hasParentheses ? this.openings[index - 1] : index - 1;
+    if (tokens[index] === '=>') return start;
+    if (tokens[index] !== '{' || !hasParentheses || BLOCK_KEYWORDS.has(tokens[start - 1])) return -1;
+    return tokens[start - 2] === 'function' ? start - 2 : start - 1;
+  }
+
+  /** Returns the first token of the chain of properties and calls that ends at `index`. @param {number} index @returns {number} */
+  findOperandStart(index) {
+    const { tokens } = this;
+    if (!')]'.includes(tokens[index])) return tokens[index - 1] === '.' ? this.findOperandStart(index - 2) : index;
+    const start = this.openings[index];
+    return tokens[start - 1] !== 'of' && /^[\w$)\]]/.test(tokens[start - 1] ?? '')
+      ? this.findOperandStart(start - 1)
+      : start;
+  }
+
+  /** Returns whether a loop, a spread or a built-in function takes the expression at `start`. @param {number} start */
+  isConsumed(start) {
+    const { tokens, openings } = this;
+    const previous = tokens[tokens[start - 1] === 'new' ? start - 2 : start - 1];
+    if (previous === 'of' || previous === '...') return true;
+    const [prefix, callee, bracket] = tokens.slice(Math.max(0, openings[start] - 2), openings[start] + 1);
+    return (
+      '(,'.includes(previous) && bracket === '(' && (prefix === '.' || prefix === 'new') && this.consumers.has(callee)
+    );
+  }
+
+  /** Returns whether the function at `start` has a local name that is only called or consumed. @param {number} start */
+  isOnlyCalled(start) {
+    const { tokens } = this;
+    const isDeclaration = tokens[start] === 'function' && '{};'.includes(tokens[start - 1]);
+    const nameIndex = isDeclaration ? start + 1 : start - 2;
+    const name = tokens[nameIndex];
+    return (
+      (isDeclaration || (tokens[start - 3] === 'const' && NAME.test(name))) &&
+      tokens.every(
+        (token, index) => token !== name || index === nameIndex || tokens[index + 1] === '(' || this.isConsumed(index),
+      )
+    );
+  }
+}
+
+/** @type {(source: string) => string} Keeps the expressions of a template, and a backtick if it has a tag or is nested. */
+function maskLiterals(source) {
+  return source.replace(LITERAL, (literal, quote, offset) => {
+    if (quote === undefined) return '/*'.includes(literal[1]) ? ' ' : ' RegExp()';
+    if (quote !== '`') return ' 0';
+    const expressions = literal.match(/\$\{[^{}]*\}/g) ?? [];
+    const isPlain = expressions.length === literal.split('${').length - 1 && !/[\w$)\]]/.test(source[offset - 1]);
+    return isPlain ? ` 0${maskLiterals(expressions.join(''))}` : ' `';
+  });
+}
+
+/** @type {(source: string, constants: Iterable<unknown>) => boolean} `constants` has all functions that a run can call. */
+export function mayCreateUnstorableValue(source, constants) {
+  const functions = [...constants].filter((constant) => typeof constant === 'function');
+  const consumers = CONSUMERS.difference(new Set(functions.map(({ name }) => name)));
+  return (
+    SYMBOL.test(source) ||
+    functions.some((member) => {
+      const text = new FunctionText(Function.prototype.toString.call(member), consumers);
+      const isGenerator = Symbol.toStringTag in member;
+      return isGenerator || text.tokens.some((_, index) => text.mayEscape(index));
+    })
+  );
+}
