@@ -30,7 +30,9 @@ record CoverageRecorder(Scheduler scheduler, Coverage coverage)
             scheduler.trace(() -> "from " + source + ": " + response);
             if (response.response() instanceof DataResponse.Appended appended) {
                 appended.refusals().forEach(refusal -> coverage.count("refusal " + refusal.reason()));
-            }
+} else if (response.response() instanceof DataResponse.Gains found && !found.gains().isEmpty()) {
+coverage.count("gain for the rebalancer");
+}
         }
         return true;
     }
@@ -59,7 +61,17 @@ record CoverageRecorder(Scheduler scheduler, Coverage coverage)
     }
 
     @Override
-    public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
+public void onSendReplayed(MailboxHistory source, SentMessage message) {
+coverage.count("replayed send");
+}
+
+@Override
+public void onMessageReplayed(GroupHistory group, SentMessage message) {
+coverage.count("replayed message");
+}
+
+@Override
+public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
         coverage.count("dead letter");
     }
 }

@@ -56,7 +56,10 @@ final class HandlingChecker extends Checker {
     /** The completed runs that set a timer, and that no refusal has accounted for. */
     private final Map<Attempt, Integer> timerRunCounts = new HashMap<>();
 
-    private record Attempt(int messageId, String group) {}
+    /** The dead letters of messages that have not been replayed. */
+private final Map<Attempt, Integer> letterCounts = new HashMap<>();
+
+private record Attempt(int messageId, String group) {}
 
     private record EventAttempt(String mailbox, String group, Handler handler) {}
 
@@ -159,7 +162,7 @@ final class HandlingChecker extends Checker {
                 && group.version == run.version()
                 && group.definition.onError() == GroupSpec.ErrorPolicy.SUSPEND
                 && group.cursor < Math.min(group.getStopOffset(), mailbox.events.size())) {
-            SentMessage message = mailbox.events.get((int) group.cursor).message();
+            SentMessage message = getHandledMessage(mailbox.events.get((int) group.cursor));
             if (message == null) {
                 return;
             }
@@ -195,12 +198,11 @@ final class HandlingChecker extends Checker {
     public void onRunCommitted(GroupHistory group, Run run) {
         Invocation invocation = run.getInvocation();
         switch (invocation.handler()) {
-            case MESSAGE ->
-                consumeEvent(
-                        group,
-                        Handler.MESSAGE,
-                        history.identifyMessage(
-                                Objects.requireNonNull(invocation.message()).body()));
+            case MESSAGE -> {
+ReceivedMessage message = Objects.requireNonNull(invocation.message());
+require(group.isCurrentAt(message.offset(), invocation.definition()), () -> run + " used code or params that were replaced before its message");
+consumeEvent(group, Handler.MESSAGE, history.identifyMessage(message.body()));
+}
             case ARRIVAL, FAILOVER -> consumeEvent(group, invocation.handler(), null);
             default -> {}
         }
@@ -216,7 +218,8 @@ final class HandlingChecker extends Checker {
                         failureCount >= MAX_ATTEMPTS,
                         () -> "group " + letter.group() + " skipped " + message + " after " + failureCount
                                 + " failures");
-                consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
+                letterCounts.merge(new Attempt(message.id, letter.group()), 1, Integer::sum);
+consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
             }
             case "onArrival", "onFailover" -> {
                 Handler handler = letter.subject().equals("onArrival") ? Handler.ARRIVAL : Handler.FAILOVER;
@@ -228,7 +231,13 @@ final class HandlingChecker extends Checker {
         }
     }
 
-    private void requireFailedRuns(MailboxHistory mailbox, DeadLetter letter, Handler handler) {
+    @Override
+public void onMessageReplayed(GroupHistory group, SentMessage message) {
+require(letterCounts.merge(new Attempt(message.id, group.name), -1, Integer::sum) >= 0,
+() -> message + " was replayed for " + group + " without a dead letter");
+}
+
+private void requireFailedRuns(MailboxHistory mailbox, DeadLetter letter, Handler handler) {
         int remainingCount = eventFailureCounts.merge(
                 new EventAttempt(mailbox.name, letter.group(), handler), -MAX_ATTEMPTS, Integer::sum);
         require(
@@ -238,22 +247,27 @@ final class HandlingChecker extends Checker {
     }
 
     private void consumeEvent(GroupHistory group, Handler kind, @Nullable SentMessage message) {
-        MailboxHistory.AcceptedEvent event = new MailboxHistory.AcceptedEvent(kind, message);
+        
         int offset = findDueOffset(group);
         require(
-                offset >= 0 && group.mailbox.events.get(offset).equals(event),
-                () -> group + " consumed " + event + ", expected "
+                offset >= 0 && group.mailbox.events.get(offset).kind() == kind && getHandledMessage(group.mailbox.events.get(offset)) == message,
+                () -> group + " consumed " + (message == null ? kind : message) + ", expected "
                         + (offset < 0 ? "nothing" : describeEvent(group, offset)));
         nextOffsets.put(group, offset + 1);
     }
 
-    /** Returns the offset of the next event that the group must consume, or -1. Expirations have their own checker. */
+    private static @Nullable SentMessage getHandledMessage(MailboxHistory.AcceptedEvent event) {
+return event.replay() == null ? event.message() : event.replay().message();
+}
+
+/** Returns the offset of the next event that the group must consume, or -1. Expirations have their own checker. */
     private int findDueOffset(GroupHistory group) {
         List<MailboxHistory.AcceptedEvent> events = group.mailbox.events;
         long endOffset = Math.min(events.size(), group.state.getDetachOffset());
         for (int offset = Objects.requireNonNull(nextOffsets.get(group)); offset < endOffset; offset++) {
             Handler kind = events.get(offset).kind();
-            if (kind != Handler.TIMER && group.state.definition.code().hasHandler(kind)) {
+            MailboxHistory.Replay replay = events.get(offset).replay();
+if (kind != Handler.TIMER && (replay == null || replay.groupId() == group.state.id) && group.state.definition.code().hasHandler(kind)) {
                 return offset;
             }
         }

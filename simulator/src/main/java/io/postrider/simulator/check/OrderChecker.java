@@ -90,7 +90,8 @@ final class OrderChecker extends Checker {
         ReceivedMessage seen = run.getInvocation().message();
         if (seen != null) {
             SentMessage message = history.identifyMessage(seen.body());
-            require(message.isAcceptedAs(seen), () -> run + " saw " + seen + ", which is not the record of " + message);
+            boolean isReplay = seen.offset() < group.mailbox.events.size() && group.mailbox.events.get((int) seen.offset()).replay() != null;
+require(isReplay ? message.hasEnvelopeOf(seen) : message.isAcceptedAs(seen), () -> run + " saw " + seen + ", which is not the record of " + message);
         }
         for (Effect effect : run.getEffects()) {
             if (effect instanceof Effect.Send send) {
@@ -107,7 +108,12 @@ final class OrderChecker extends Checker {
         }
     }
 
-    private ArrayDeque<SentMessage> getQueue(MailboxHistory source, String destination) {
+    @Override
+public void onSendReplayed(MailboxHistory source, SentMessage message) {
+getQueue(source, message.mailbox).add(message);
+}
+
+private ArrayDeque<SentMessage> getQueue(MailboxHistory source, String destination) {
         return undeliveredSends.computeIfAbsent(new OutboxRoute(source.id, destination), _ -> new ArrayDeque<>());
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.simulator.history;
 
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.Group;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.engine.Run;
@@ -22,6 +23,11 @@ public final class GroupHistory {
 
     long version = -1;
 
+private final List<DefinitionChange> definitions = new ArrayList<>();
+
+/** {@code offset} is the end of the mailbox when {@code definition} was requested. */
+private record DefinitionChange(long offset, GroupDefinition definition) {}
+
     GroupHistory(MailboxHistory mailbox, Group state) {
         this.mailbox = mailbox;
         this.state = state;
@@ -29,7 +35,26 @@ public final class GroupHistory {
         startOffset = state.cursor;
     }
 
-    public @Nullable Run getLastRun() {
+    void recordDefinition(GroupDefinition latest) {
+if (definitions.isEmpty() || !definitions.getLast().definition().hasSameContent(latest)) {
+definitions.add(new DefinitionChange(mailbox.events.size(), latest));
+}
+}
+
+/** Returns whether {@code definition} was the latest when the event at {@code offset} was accepted, or followed. */
+public boolean isCurrentAt(long offset, GroupDefinition definition) {
+for (DefinitionChange change : definitions.reversed()) {
+if (change.definition().hasSameContent(definition)) {
+return true;
+}
+if (change.offset() <= offset) {
+break;
+}
+}
+return false;
+}
+
+public @Nullable Run getLastRun() {
         return runs.isEmpty() ? null : runs.getLast();
     }
 

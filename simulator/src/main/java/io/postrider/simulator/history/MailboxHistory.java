@@ -48,8 +48,11 @@ public final class MailboxHistory {
         DELETED
     }
 
-    /** {@code message} is null unless the kind is {@code MESSAGE}. */
-    public record AcceptedEvent(Handler kind, @Nullable SentMessage message) {}
+    /** An event of the kind {@code MESSAGE} has either {@code message} or {@code replay}, and any other has neither. */
+public record AcceptedEvent(Handler kind, @Nullable SentMessage message, @Nullable Replay replay) {}
+
+/** A dead letter's message that only one group gets. */
+public record Replay(int groupId, SentMessage message) {}
 
     MailboxHistory(Mailbox state, int shardId) {
         this.state = state;

@@ -1,5 +1,7 @@
 package io.postrider.simulator.history;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
@@ -113,7 +115,15 @@ public final class ShadowShard implements ShardListener {
     }
 
     @Override
-    public void onMailboxChanged(Mailbox mailbox) {
+public void onSendQueued(Mailbox source, Route route) {
+if (currentOperation instanceof Operation.ReplayDeadLetters) {
+SentMessage message = history.identifyMessage(((Effect.Send) route.entries.getLast().effect()).body());
+history.publish(listener -> listener.onSendReplayed(getHistory(source), message));
+}
+}
+
+@Override
+public void onMailboxChanged(Mailbox mailbox) {
         recordEvents(mailbox);
         for (Group group : mailbox.groups) {
             recordRuns(group);
@@ -155,8 +165,9 @@ public final class ShadowShard implements ShardListener {
             ReceivedMessage record =
                     ReceivedMessage.readEvent(new ByteReader(changed.inbox.readRecord(offset)), offset);
             if (record == null) {
-                mailbox.events.add(new MailboxHistory.AcceptedEvent(
-                        changed.inbox.readEvent(offset).kind(), null));
+                Event event = changed.inbox.readEvent(offset);
+mailbox.events.add(new MailboxHistory.AcceptedEvent(event.kind(), null,
+event.kind() == Handler.MESSAGE ? recordReplay(changed, (int) event.sequence(), offset) : null));
                 continue;
             }
             SentMessage message = history.identifyMessage(record.body());
@@ -167,12 +178,19 @@ public final class ShadowShard implements ShardListener {
             }
             message.acceptance = acceptance;
             mailbox.confirmed = true;
-            mailbox.events.add(new MailboxHistory.AcceptedEvent(Handler.MESSAGE, message));
+            mailbox.events.add(new MailboxHistory.AcceptedEvent(Handler.MESSAGE, message, null));
             history.scheduler.trace(() -> "accepted " + message);
         }
     }
 
-    private GroupHistory recordRuns(Group changed) {
+    private MailboxHistory.Replay recordReplay(Mailbox changed, int groupId, long offset) {
+SentMessage message = history.identifyMessage(ReceivedMessage.readMessage(new ByteReader(changed.inbox.readMessage(offset)), offset).body());
+GroupHistory group = Objects.requireNonNull(getHistory(changed).groups.get(groupId));
+history.publish(listener -> listener.onMessageReplayed(group, message));
+return new MailboxHistory.Replay(groupId, message);
+}
+
+private GroupHistory recordRuns(Group changed) {
         MailboxHistory mailbox = getHistory(changed.mailbox);
         GroupHistory group = mailbox.groups.get(changed.id);
         if (group == null) {
@@ -181,7 +199,8 @@ public final class ShadowShard implements ShardListener {
             mailbox.groups.put(changed.id, attached);
             group = attached;
         }
-        boolean isUnchanged = group.state == changed && group.version == changed.version;
+        group.recordDefinition(changed.getLatestDefinition());
+boolean isUnchanged = group.state == changed && group.version == changed.version;
         group.state = changed;
         group.version = changed.version;
         if (!isUnchanged && changed.briefcase != null) {

@@ -1,5 +1,7 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.protocol.model.MoveGain;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.calls.ControllerScope;
@@ -14,7 +16,7 @@ import java.util.List;
 public final class RandomWorkload {
     private static final String ALL_MAILBOXES = "box/*";
     private static final List<String> HOOKS =
-            List.of("allowCreate", "allowAttach", "allowMove", "allowArrival", "allowSender", "none", "none");
+            List.of("allowCreate", "allowAttach", "allowMove", "allowArrival", "allowSender", "allowSubscribe", "allowDetach", "allowDelete", "none", "none");
 
     private final CheckedCluster checked;
     private final Scheduler scheduler;
@@ -30,6 +32,8 @@ public final class RandomWorkload {
     private final CallTracker cleanupCalls;
 
     private final Operator cleanupOperator;
+
+
 
     public RandomWorkload(CheckedCluster checked) {
         this.checked = checked;
@@ -77,7 +81,10 @@ public final class RandomWorkload {
                 "resumeGroup",
                 4,
                 () -> drawOperator().resumeGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.5)));
-        actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
+        actions.addOptionalAction("setParams", 3, () -> drawOperator().setParams(drawSelector(), drawGroup(), scheduler.getRandom().nextInt(100), scheduler.drawChance(0.5)));
+actions.addOptionalAction("replayDeadLetters", 4, () -> drawOperator().replayDeadLetters(drawSelector(), scheduler.drawChance(0.5)));
+actions.addOptionalAction("setRebalancing", 1, () -> setRebalancing(scheduler.drawChance(0.8)));
+actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
         actions.addOptionalAction(
                 "setController",
                 1,
@@ -90,7 +97,12 @@ public final class RandomWorkload {
                                 scheduler.drawChance(0.3) ? null : scheduler.drawElement(HOOKS)));
     }
 
-    private void addReadActions() {
+    private void setRebalancing(boolean isEnabled) {
+RebalancingPolicy policy = new RebalancingPolicy(List.of(ALL_MAILBOXES), RebalancingPolicy.DEFAULT_MAX_MOVES_PER_MINUTE, MoveGain.DEFAULT_MIN_GAIN);
+calls.trackCall("setRebalancing", "", drawOperator().client.setRebalancing(isEnabled ? policy : null));
+}
+
+private void addReadActions() {
         actions.addOptionalAction("getBriefcase", 4, () -> drawOperator().getBriefcase(drawMailbox(), drawGroup()));
         actions.addOptionalAction("describeMailbox", 2, () -> drawOperator().describeMailbox(drawMailbox()));
         actions.addOptionalAction("waitUntilHandled", 2, () -> drawOperator().waitUntilHandled(drawMailbox()));
@@ -141,7 +153,10 @@ public final class RandomWorkload {
             String pendingCall = calls.findPendingCall();
             return pendingCall != null ? pendingCall : cleanupCalls.findPendingCall();
         });
-        operators.forEach(Operator::checkDirectory);
+        // The rebalancer can start a move at any time.
+if (!operators.stream().allMatch(Operator::checkDirectory)) {
+waitUntilFinished();
+}
     }
 
     /** Does what only an operator can do to let work continue. */
@@ -158,21 +173,19 @@ public final class RandomWorkload {
         if (!state.getDeadLetters().isEmpty()) {
             cleanupOperator.deleteDeadLetters(mailbox.name);
         }
-        state.subscriptions.forEach(subscription -> cleanupCalls.trackCall(
+        boolean needsGroup = state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0;
+if ((needsGroup || !state.subscriptions.isEmpty()) && checked.cluster().getHandlers().hasVetoed()) {
+List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(mailbox.name))
+.forEach(scope -> cleanupOperator.setController(scope, null));
+}
+state.subscriptions.forEach(subscription -> cleanupCalls.trackCall(
                 "delete " + subscription.name(),
                 mailbox.name,
                 cleanupOperator
                         .client
                         .openSubscription(mailbox.name, subscription.name())
                         .thenCompose(opened -> opened.delete())));
-        if (state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0) {
-            if (checked.cluster().getHandlers().hasVetoed()) {
-                List.of(
-                                ControllerScope.CLUSTER,
-                                ControllerScope.ofSite("site-0"),
-                                ControllerScope.ofMailbox(mailbox.name))
-                        .forEach(scope -> cleanupOperator.setController(scope, null));
-            }
+        if (needsGroup) {
             cleanupOperator.attachGroup(mailbox.name, groups.defineGroup("last", null, false));
         }
     }
