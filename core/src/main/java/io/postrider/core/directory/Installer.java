@@ -115,7 +115,7 @@ final class Installer {
                 return result;
             }
             String message = "shard " + location.shardId() + " is unavailable; the mailbox is created when it returns";
-            return new NameResult(location, new Failure(ErrorCode.TIMEOUT, message));
+            return new NameResult(location, new Failure(ErrorCode.TIMEOUT, message), result.existed());
         });
         waiter.responder.accept(new DirectoryResponse.Locations(waiter.results));
     }

@@ -1,5 +1,9 @@
 package io.postrider.simulator.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.protocol.model.MailboxSpec;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -63,7 +67,21 @@ class CreateRetryTest {
         assertCreationSurvivesFullDisks(10_000);
     }
 
-    private void assertCreationSurvivesFullDisks(long durationMs) {
+    @Test
+void directorysTimeoutDoesNotMakeTheReservationOfAnotherCallItsOwn() {
+droppedRequests.add(DataRequest.Install.class);
+CompletableFuture<Void> first = fixture.getOperator().createMailbox("rig", Target.ANY);
+fixture.runFor(500);
+CompletableFuture<Void> second = fixture.getOperator().createMailbox(
+new MailboxSpec("rig", Target.ANY, List.of(HandlerRuntime.defineGroup("check", "1")), null));
+fixture.runFor(21_000);
+droppedRequests.clear();
+
+fixture.await(first);
+assertThatThrownBy(() -> fixture.await(second)).hasMessageContaining("has no group 'check'");
+}
+
+private void assertCreationSurvivesFullDisks(long durationMs) {
         CompletableFuture<Void> creation = fixture.getOperator().createMailbox("rig", Target.ANY);
         fixture.runFor(500);
         fillDisks();
