@@ -1,5 +1,6 @@
 package io.postrider.protocol.admin;
 
+import java.util.ArrayList;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.admin.StatusBuilder.LocatedReplica;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -34,7 +35,8 @@ final class ShardRecovery {
     private final Consumer<List<Integer>> callback;
     private final ArrayDeque<RecoveryMode> remainingStages = new ArrayDeque<>();
     private final CancellableSlot slot = new CancellableSlot();
-    private final Set<Integer> leaderlessIds = new TreeSet<>();
+    private final List<Cancellable> replicaCalls = new ArrayList<>();
+private final Set<Integer> leaderlessIds = new TreeSet<>();
     private final Set<Integer> attemptedIds = new TreeSet<>();
     private long startedAtNs;
     private long stageStartedAtNs;
@@ -55,7 +57,10 @@ final class ShardRecovery {
             startedAtNs = router.getLoop().getNanoTime();
             onReports(reports);
         }));
-        return slot;
+        return () -> {
+slot.cancel();
+replicaCalls.forEach(Cancellable::cancel);
+};
     }
 
     private void onReports(StatusBuilder reports) {
@@ -72,7 +77,8 @@ final class ShardRecovery {
         leaderlessIds.removeIf(
                 shardId -> isStageOver ? reports.findLeader(shardId) != null : hasLeaderWithMajority(reports, shardId));
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
-            attemptedIds.removeAll(leaderlessIds);
+            replicaCalls.forEach(Cancellable::cancel);
+attemptedIds.removeAll(leaderlessIds);
             Runnable onFinished = () -> callback.accept(List.copyOf(attemptedIds));
             // Also if no shard was recovered, so that a repetition completes an interrupted run.
             if (acceptsDataLoss && leaderlessIds.isEmpty()) {
@@ -135,32 +141,30 @@ final class ShardRecovery {
     /** Without a catalog the topology may lack a voter or its current address, which the replica on {@code node} knows. */
     private void trustUnreportedVoters(NodeInfo node, List<LocatedReplica> replicas) {
         int shardId = replicas.getFirst().report().shardId();
-        router.callNode(node, shardId, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
+        replicaCalls.add(router.callNode(node, shardId, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
             if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
                 notLeader.membership().voters().stream()
                         .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
                         .forEach(voter -> trustVoter(voter, shardId));
-            }
-        });
+}
+}));
     }
 
     private void trustVoter(NodeInfo voter, int shardId) {
-        ReportCollector.collectDirectly(
+        replicaCalls.add(ReportCollector.collectDirectly(
                 router,
                 List.of(voter),
                 true,
                 reports -> reports.stream()
                         .flatMap(report -> report.replicas().stream())
                         .filter(replica -> replica.shardId() == shardId)
-                        .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS)));
+                        .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS))));
     }
 
     private void requestRecovery(NodeInfo node, NodeReport.ReplicaReport replica, RecoveryMode mode) {
-        router.callNode(
-                node,
-                replica.shardId(),
+        replicaCalls.add(router.callNode(node, replica.shardId(),
                 new ClusterRequest.RecoverReplica(mode, replica.lastLogTerm()),
                 CALL_TIMEOUT_MS,
-                _ -> {});
+                _ -> {}));
     }
 }
