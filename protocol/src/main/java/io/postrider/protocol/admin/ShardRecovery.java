@@ -1,6 +1,5 @@
 package io.postrider.protocol.admin;
 
-import java.util.ArrayList;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.admin.StatusBuilder.LocatedReplica;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -11,6 +10,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +36,7 @@ final class ShardRecovery {
     private final ArrayDeque<RecoveryMode> remainingStages = new ArrayDeque<>();
     private final CancellableSlot slot = new CancellableSlot();
     private final List<Cancellable> replicaCalls = new ArrayList<>();
-private final Set<Integer> leaderlessIds = new TreeSet<>();
+    private final Set<Integer> leaderlessIds = new TreeSet<>();
     private final Set<Integer> attemptedIds = new TreeSet<>();
     private long startedAtNs;
     private long stageStartedAtNs;
@@ -58,9 +58,9 @@ private final Set<Integer> leaderlessIds = new TreeSet<>();
             onReports(reports);
         }));
         return () -> {
-slot.cancel();
-replicaCalls.forEach(Cancellable::cancel);
-};
+            slot.cancel();
+            replicaCalls.forEach(Cancellable::cancel);
+        };
     }
 
     private void onReports(StatusBuilder reports) {
@@ -78,7 +78,7 @@ replicaCalls.forEach(Cancellable::cancel);
                 shardId -> isStageOver ? reports.findLeader(shardId) != null : hasLeaderWithMajority(reports, shardId));
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
             replicaCalls.forEach(Cancellable::cancel);
-attemptedIds.removeAll(leaderlessIds);
+            attemptedIds.removeAll(leaderlessIds);
             Runnable onFinished = () -> callback.accept(List.copyOf(attemptedIds));
             // Also if no shard was recovered, so that a repetition completes an interrupted run.
             if (acceptsDataLoss && leaderlessIds.isEmpty()) {
@@ -146,8 +146,8 @@ attemptedIds.removeAll(leaderlessIds);
                 notLeader.membership().voters().stream()
                         .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
                         .forEach(voter -> trustVoter(voter, shardId));
-}
-}));
+            }
+        }));
     }
 
     private void trustVoter(NodeInfo voter, int shardId) {
@@ -162,7 +162,9 @@ attemptedIds.removeAll(leaderlessIds);
     }
 
     private void requestRecovery(NodeInfo node, NodeReport.ReplicaReport replica, RecoveryMode mode) {
-        replicaCalls.add(router.callNode(node, replica.shardId(),
+        replicaCalls.add(router.callNode(
+                node,
+                replica.shardId(),
                 new ClusterRequest.RecoverReplica(mode, replica.lastLogTerm()),
                 CALL_TIMEOUT_MS,
                 _ -> {}));

@@ -27,8 +27,6 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     /** Whether a transmission may have applied. A deleted mailbox can no longer tell. */
     private boolean mayHaveApplied;
 
-    private boolean mayHaveAppliedToPredecessor;
-
     /** True while the mailbox id comes only from the cache, and may belong to a mailbox deleted before this call. */
     private boolean provisionalId;
 
@@ -48,14 +46,24 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
 
     void startByName() {
         boolean anyId = getMailboxId() == 0;
-        // These succeed once their mailbox id is gone, so they must not start from an id that was gone before.
-        if (!(operation instanceof Operation.Delete || operation instanceof Operation.ReleaseRoute)
-                && adoptCachedLocation()) {
+        if (mayUseCache(anyId) && adoptCachedLocation()) {
             provisionalId = anyId;
             onLocated();
         } else {
             lookUpLocation();
         }
+    }
+
+    /** A cached id may belong to a mailbox that was deleted before this call or during it, and nobody can tell which. */
+    private boolean mayUseCache(boolean anyId) {
+        return switch (operation) {
+            // These succeed once their mailbox id is gone.
+            case Operation.Delete _, Operation.ReleaseRoute _ -> false;
+            // Moves are frequent and must not wait for the directory, so they accept an unknown outcome instead.
+            case Operation.Move _ -> true;
+            case Operation.Deduplicated _ -> !anyId;
+            default -> true;
+        };
     }
 
     void startAt(MailboxLocation location) {
@@ -100,9 +108,6 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 callback.onPending(advanced);
             }
 
-            case Failure failure
-            when mayHaveAppliedToPredecessor ->
-                callback.onResult(getMailboxId(), new Failure(failure.code(), failure.message(), true));
             default -> callback.onResult(getMailboxId(), result);
         }
     }
@@ -117,8 +122,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     protected void onLost(Failure failure, @Nullable MailboxLocation replacement) {
         cancel();
         if (provisionalId && replacement != null) {
-            mayHaveAppliedToPredecessor = mayHaveApplied && operation instanceof Operation.Deduplicated;
-            startAt(replacement);
+            continueAtSuccessor(failure, replacement);
         } else if (operation instanceof Operation.Delete
                 && dispatched
                 && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
@@ -127,6 +131,16 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
             callback.onResult(0, new Failure(failure.code(), failure.message(), true));
         } else {
             callback.onResult(0, failure);
+        }
+    }
+
+    /** Only an effect, whose session id is negative, acts on whichever mailbox has the name. */
+    private void continueAtSuccessor(Failure failure, MailboxLocation successor) {
+        if (mayHaveApplied && requestId.sessionId() > 0) {
+            String message = failure.message() + "; the call may have applied to the deleted mailbox";
+            callback.onResult(0, new Failure(ErrorCode.UNAVAILABLE, message, true));
+        } else {
+            startAt(successor);
         }
     }
 

@@ -107,12 +107,15 @@ final class AtomicCommitChecker extends Checker {
     }
 
     @Override
-public void onSendReplayed(MailboxHistory source, SentMessage message) {
-require(message.isDeadLetter && message.acceptance == null && getPending(source).sends().add(message),
-() -> message + " was replayed although it is delivered or in the outbox");
-}
+    public void onSendReplayed(MailboxHistory source, SentMessage message) {
+        require(
+                message.isDeadLetter
+                        && message.acceptance == null
+                        && getPending(source).sends().add(message),
+                () -> message + " was replayed although it is delivered or in the outbox");
+    }
 
-private boolean mayBeDeletedByForce(MailboxHistory mailbox) {
+    private boolean mayBeDeletedByForce(MailboxHistory mailbox) {
         return mailbox.phase == MailboxHistory.Phase.DELETED
                 && (mailbox.deletedByForce
                         || history.forcedDeletePatterns.stream()

@@ -30,9 +30,10 @@ record CoverageRecorder(Scheduler scheduler, Coverage coverage)
             scheduler.trace(() -> "from " + source + ": " + response);
             if (response.response() instanceof DataResponse.Appended appended) {
                 appended.refusals().forEach(refusal -> coverage.count("refusal " + refusal.reason()));
-} else if (response.response() instanceof DataResponse.Gains found && !found.gains().isEmpty()) {
-coverage.count("gain for the rebalancer");
-}
+            } else if (response.response() instanceof DataResponse.Gains found
+                    && !found.gains().isEmpty()) {
+                coverage.count("gain for the rebalancer");
+            }
         }
         return true;
     }
@@ -61,17 +62,17 @@ coverage.count("gain for the rebalancer");
     }
 
     @Override
-public void onSendReplayed(MailboxHistory source, SentMessage message) {
-coverage.count("replayed send");
-}
+    public void onSendReplayed(MailboxHistory source, SentMessage message) {
+        coverage.count("replayed send");
+    }
 
-@Override
-public void onMessageReplayed(GroupHistory group, SentMessage message) {
-coverage.count("replayed message");
-}
+    @Override
+    public void onMessageReplayed(GroupHistory group, SentMessage message) {
+        coverage.count("replayed message");
+    }
 
-@Override
-public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
+    @Override
+    public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
         coverage.count("dead letter");
     }
 }

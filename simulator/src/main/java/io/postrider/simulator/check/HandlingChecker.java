@@ -57,9 +57,9 @@ final class HandlingChecker extends Checker {
     private final Map<Attempt, Integer> timerRunCounts = new HashMap<>();
 
     /** The dead letters of messages that have not been replayed. */
-private final Map<Attempt, Integer> letterCounts = new HashMap<>();
+    private final Map<Attempt, Integer> letterCounts = new HashMap<>();
 
-private record Attempt(int messageId, String group) {}
+    private record Attempt(int messageId, String group) {}
 
     private record EventAttempt(String mailbox, String group, Handler handler) {}
 
@@ -199,10 +199,12 @@ private record Attempt(int messageId, String group) {}
         Invocation invocation = run.getInvocation();
         switch (invocation.handler()) {
             case MESSAGE -> {
-ReceivedMessage message = Objects.requireNonNull(invocation.message());
-require(group.isCurrentAt(message.offset(), invocation.definition()), () -> run + " used code or params that were replaced before its message");
-consumeEvent(group, Handler.MESSAGE, history.identifyMessage(message.body()));
-}
+                ReceivedMessage message = Objects.requireNonNull(invocation.message());
+                require(
+                        group.isCurrentAt(message.offset(), invocation.definition()),
+                        () -> run + " used code or params that were replaced before its message");
+                consumeEvent(group, Handler.MESSAGE, history.identifyMessage(message.body()));
+            }
             case ARRIVAL, FAILOVER -> consumeEvent(group, invocation.handler(), null);
             default -> {}
         }
@@ -219,7 +221,7 @@ consumeEvent(group, Handler.MESSAGE, history.identifyMessage(message.body()));
                         () -> "group " + letter.group() + " skipped " + message + " after " + failureCount
                                 + " failures");
                 letterCounts.merge(new Attempt(message.id, letter.group()), 1, Integer::sum);
-consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
+                consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
             }
             case "onArrival", "onFailover" -> {
                 Handler handler = letter.subject().equals("onArrival") ? Handler.ARRIVAL : Handler.FAILOVER;
@@ -232,12 +234,13 @@ consumeEvent(mailbox.getGroup(letter.group()), Handler.MESSAGE, message);
     }
 
     @Override
-public void onMessageReplayed(GroupHistory group, SentMessage message) {
-require(letterCounts.merge(new Attempt(message.id, group.name), -1, Integer::sum) >= 0,
-() -> message + " was replayed for " + group + " without a dead letter");
-}
+    public void onMessageReplayed(GroupHistory group, SentMessage message) {
+        require(
+                letterCounts.merge(new Attempt(message.id, group.name), -1, Integer::sum) >= 0,
+                () -> message + " was replayed for " + group + " without a dead letter");
+    }
 
-private void requireFailedRuns(MailboxHistory mailbox, DeadLetter letter, Handler handler) {
+    private void requireFailedRuns(MailboxHistory mailbox, DeadLetter letter, Handler handler) {
         int remainingCount = eventFailureCounts.merge(
                 new EventAttempt(mailbox.name, letter.group(), handler), -MAX_ATTEMPTS, Integer::sum);
         require(
@@ -247,27 +250,31 @@ private void requireFailedRuns(MailboxHistory mailbox, DeadLetter letter, Handle
     }
 
     private void consumeEvent(GroupHistory group, Handler kind, @Nullable SentMessage message) {
-        
+
         int offset = findDueOffset(group);
         require(
-                offset >= 0 && group.mailbox.events.get(offset).kind() == kind && getHandledMessage(group.mailbox.events.get(offset)) == message,
+                offset >= 0
+                        && group.mailbox.events.get(offset).kind() == kind
+                        && getHandledMessage(group.mailbox.events.get(offset)) == message,
                 () -> group + " consumed " + (message == null ? kind : message) + ", expected "
                         + (offset < 0 ? "nothing" : describeEvent(group, offset)));
         nextOffsets.put(group, offset + 1);
     }
 
     private static @Nullable SentMessage getHandledMessage(MailboxHistory.AcceptedEvent event) {
-return event.replay() == null ? event.message() : event.replay().message();
-}
+        return event.replay() == null ? event.message() : event.replay().message();
+    }
 
-/** Returns the offset of the next event that the group must consume, or -1. Expirations have their own checker. */
+    /** Returns the offset of the next event that the group must consume, or -1. Expirations have their own checker. */
     private int findDueOffset(GroupHistory group) {
         List<MailboxHistory.AcceptedEvent> events = group.mailbox.events;
         long endOffset = Math.min(events.size(), group.state.getDetachOffset());
         for (int offset = Objects.requireNonNull(nextOffsets.get(group)); offset < endOffset; offset++) {
             Handler kind = events.get(offset).kind();
             MailboxHistory.Replay replay = events.get(offset).replay();
-if (kind != Handler.TIMER && (replay == null || replay.groupId() == group.state.id) && group.state.definition.code().hasHandler(kind)) {
+            if (kind != Handler.TIMER
+                    && (replay == null || replay.groupId() == group.state.id)
+                    && group.state.definition.code().hasHandler(kind)) {
                 return offset;
             }
         }

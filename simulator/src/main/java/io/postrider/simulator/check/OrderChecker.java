@@ -90,8 +90,11 @@ final class OrderChecker extends Checker {
         ReceivedMessage seen = run.getInvocation().message();
         if (seen != null) {
             SentMessage message = history.identifyMessage(seen.body());
-            boolean isReplay = seen.offset() < group.mailbox.events.size() && group.mailbox.events.get((int) seen.offset()).replay() != null;
-require(isReplay ? message.hasEnvelopeOf(seen) : message.isAcceptedAs(seen), () -> run + " saw " + seen + ", which is not the record of " + message);
+            boolean isReplay = seen.offset() < group.mailbox.events.size()
+                    && group.mailbox.events.get((int) seen.offset()).replay() != null;
+            require(
+                    isReplay ? message.hasEnvelopeOf(seen) : message.isAcceptedAs(seen),
+                    () -> run + " saw " + seen + ", which is not the record of " + message);
         }
         for (Effect effect : run.getEffects()) {
             if (effect instanceof Effect.Send send) {
@@ -109,11 +112,11 @@ require(isReplay ? message.hasEnvelopeOf(seen) : message.isAcceptedAs(seen), () 
     }
 
     @Override
-public void onSendReplayed(MailboxHistory source, SentMessage message) {
-getQueue(source, message.mailbox).add(message);
-}
+    public void onSendReplayed(MailboxHistory source, SentMessage message) {
+        getQueue(source, message.mailbox).add(message);
+    }
 
-private ArrayDeque<SentMessage> getQueue(MailboxHistory source, String destination) {
+    private ArrayDeque<SentMessage> getQueue(MailboxHistory source, String destination) {
         return undeliveredSends.computeIfAbsent(new OutboxRoute(source.id, destination), _ -> new ArrayDeque<>());
     }
 }

@@ -23,10 +23,10 @@ public final class GroupHistory {
 
     long version = -1;
 
-private final List<DefinitionChange> definitions = new ArrayList<>();
+    private final List<DefinitionChange> definitions = new ArrayList<>();
 
-/** {@code offset} is the end of the mailbox when {@code definition} was requested. */
-private record DefinitionChange(long offset, GroupDefinition definition) {}
+    /** {@code offset} is the end of the mailbox when {@code definition} was requested. */
+    private record DefinitionChange(long offset, GroupDefinition definition) {}
 
     GroupHistory(MailboxHistory mailbox, Group state) {
         this.mailbox = mailbox;
@@ -36,25 +36,25 @@ private record DefinitionChange(long offset, GroupDefinition definition) {}
     }
 
     void recordDefinition(GroupDefinition latest) {
-if (definitions.isEmpty() || !definitions.getLast().definition().hasSameContent(latest)) {
-definitions.add(new DefinitionChange(mailbox.events.size(), latest));
-}
-}
+        if (definitions.isEmpty() || !definitions.getLast().definition().hasSameContent(latest)) {
+            definitions.add(new DefinitionChange(mailbox.events.size(), latest));
+        }
+    }
 
-/** Returns whether {@code definition} was the latest when the event at {@code offset} was accepted, or followed. */
-public boolean isCurrentAt(long offset, GroupDefinition definition) {
-for (DefinitionChange change : definitions.reversed()) {
-if (change.definition().hasSameContent(definition)) {
-return true;
-}
-if (change.offset() <= offset) {
-break;
-}
-}
-return false;
-}
+    /** Returns whether {@code definition} was the latest when the event at {@code offset} was accepted, or followed. */
+    public boolean isCurrentAt(long offset, GroupDefinition definition) {
+        for (DefinitionChange change : definitions.reversed()) {
+            if (change.definition().hasSameContent(definition)) {
+                return true;
+            }
+            if (change.offset() <= offset) {
+                break;
+            }
+        }
+        return false;
+    }
 
-public @Nullable Run getLastRun() {
+    public @Nullable Run getLastRun() {
         return runs.isEmpty() ? null : runs.getLast();
     }
 

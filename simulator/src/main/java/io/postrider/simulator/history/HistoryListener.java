@@ -40,9 +40,9 @@ public interface HistoryListener {
     default void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {}
 
     /** The dead letter of {@code message} has returned to the outbox of {@code source}. */
-default void onSendReplayed(MailboxHistory source, SentMessage message) {}
+    default void onSendReplayed(MailboxHistory source, SentMessage message) {}
 
-default void onMessageReplayed(GroupHistory group, SentMessage message) {}
+    default void onMessageReplayed(GroupHistory group, SentMessage message) {}
 
-default void onLogLine(MailboxHistory mailbox, LogLine line) {}
+    default void onLogLine(MailboxHistory mailbox, LogLine line) {}
 }

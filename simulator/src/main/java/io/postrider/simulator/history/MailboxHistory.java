@@ -49,10 +49,13 @@ public final class MailboxHistory {
     }
 
     /** An event of the kind {@code MESSAGE} has either {@code message} or {@code replay}, and any other has neither. */
-public record AcceptedEvent(Handler kind, @Nullable SentMessage message, @Nullable Replay replay) {}
+    public record AcceptedEvent(
+            Handler kind,
+            @Nullable SentMessage message,
+            @Nullable Replay replay) {}
 
-/** A dead letter's message that only one group gets. */
-public record Replay(int groupId, SentMessage message) {}
+    /** A dead letter's message that only one group gets. */
+    public record Replay(int groupId, SentMessage message) {}
 
     MailboxHistory(Mailbox state, int shardId) {
         this.state = state;

@@ -63,14 +63,13 @@ public final class SentMessage {
 
     /** Returns whether {@code seen} is the record that a mailbox stored for this message. */
     public boolean isAcceptedAs(ReceivedMessage seen) {
-return acceptance != null && acceptance.record().offset() == seen.offset() && hasEnvelopeOf(seen);
-}
+        return acceptance != null && acceptance.record().offset() == seen.offset() && hasEnvelopeOf(seen);
+    }
 
-/** Like {@link #isAcceptedAs}, but ignores the offset, which a replay changes. */
-public boolean hasEnvelopeOf(ReceivedMessage seen) {
+    /** Like {@link #isAcceptedAs}, but ignores the offset, which a replay changes. */
+    public boolean hasEnvelopeOf(ReceivedMessage seen) {
         ReceivedMessage stored = acceptance == null ? null : acceptance.record();
         return stored != null
-                
                 && stored.sender().equals(seen.sender())
                 && stored.sequence() == seen.sequence()
                 && stored.acceptedAtMs() == seen.acceptedAtMs();

@@ -115,15 +115,16 @@ public final class ShadowShard implements ShardListener {
     }
 
     @Override
-public void onSendQueued(Mailbox source, Route route) {
-if (currentOperation instanceof Operation.ReplayDeadLetters) {
-SentMessage message = history.identifyMessage(((Effect.Send) route.entries.getLast().effect()).body());
-history.publish(listener -> listener.onSendReplayed(getHistory(source), message));
-}
-}
+    public void onSendQueued(Mailbox source, Route route) {
+        if (currentOperation instanceof Operation.ReplayDeadLetters) {
+            SentMessage message = history.identifyMessage(
+                    ((Effect.Send) route.entries.getLast().effect()).body());
+            history.publish(listener -> listener.onSendReplayed(getHistory(source), message));
+        }
+    }
 
-@Override
-public void onMailboxChanged(Mailbox mailbox) {
+    @Override
+    public void onMailboxChanged(Mailbox mailbox) {
         recordEvents(mailbox);
         for (Group group : mailbox.groups) {
             recordRuns(group);
@@ -166,8 +167,12 @@ public void onMailboxChanged(Mailbox mailbox) {
                     ReceivedMessage.readEvent(new ByteReader(changed.inbox.readRecord(offset)), offset);
             if (record == null) {
                 Event event = changed.inbox.readEvent(offset);
-mailbox.events.add(new MailboxHistory.AcceptedEvent(event.kind(), null,
-event.kind() == Handler.MESSAGE ? recordReplay(changed, (int) event.sequence(), offset) : null));
+                mailbox.events.add(new MailboxHistory.AcceptedEvent(
+                        event.kind(),
+                        null,
+                        event.kind() == Handler.MESSAGE
+                                ? recordReplay(changed, (int) event.sequence(), offset)
+                                : null));
                 continue;
             }
             SentMessage message = history.identifyMessage(record.body());
@@ -184,13 +189,15 @@ event.kind() == Handler.MESSAGE ? recordReplay(changed, (int) event.sequence(), 
     }
 
     private MailboxHistory.Replay recordReplay(Mailbox changed, int groupId, long offset) {
-SentMessage message = history.identifyMessage(ReceivedMessage.readMessage(new ByteReader(changed.inbox.readMessage(offset)), offset).body());
-GroupHistory group = Objects.requireNonNull(getHistory(changed).groups.get(groupId));
-history.publish(listener -> listener.onMessageReplayed(group, message));
-return new MailboxHistory.Replay(groupId, message);
-}
+        SentMessage message = history.identifyMessage(
+                ReceivedMessage.readMessage(new ByteReader(changed.inbox.readMessage(offset)), offset)
+                        .body());
+        GroupHistory group = Objects.requireNonNull(getHistory(changed).groups.get(groupId));
+        history.publish(listener -> listener.onMessageReplayed(group, message));
+        return new MailboxHistory.Replay(groupId, message);
+    }
 
-private GroupHistory recordRuns(Group changed) {
+    private GroupHistory recordRuns(Group changed) {
         MailboxHistory mailbox = getHistory(changed.mailbox);
         GroupHistory group = mailbox.groups.get(changed.id);
         if (group == null) {
@@ -200,7 +207,7 @@ private GroupHistory recordRuns(Group changed) {
             group = attached;
         }
         group.recordDefinition(changed.getLatestDefinition());
-boolean isUnchanged = group.state == changed && group.version == changed.version;
+        boolean isUnchanged = group.state == changed && group.version == changed.version;
         group.state = changed;
         group.version = changed.version;
         if (!isUnchanged && changed.briefcase != null) {

@@ -1,6 +1,5 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.protocol.value.Values;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.BulkException;
@@ -13,6 +12,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
@@ -150,19 +150,31 @@ final class Operator {
     }
 
     void setParams(String selector, String group, int value, boolean immediate) {
-byte[] params = Values.encode(Map.of("limit", value));
-calls.trackCall("setParams " + group, selector, client.setParams(Selector.of(selector), group, _ -> params, immediate), ErrorCode.GROUP_NOT_FOUND);
-}
+        byte[] params = Values.encode(Map.of("limit", value));
+        calls.trackCall(
+                "setParams " + group,
+                selector,
+                client.setParams(Selector.of(selector), group, _ -> params, immediate),
+                ErrorCode.GROUP_NOT_FOUND);
+    }
 
-/** A replay of all letters fails if one has no message, which a list can omit. */
-void replayDeadLetters(String selector, boolean listsFirst) {
-calls.trackCall("replayDeadLetters", selector,
-listsFirst ? client.listDeadLetters(Selector.of(selector)).thenCompose(letters -> client.replayDeadLetters(
-letters.stream().filter(letter -> letter.message() != null).toList(), false))
-: client.replayDeadLetters(Selector.of(selector), false), ErrorCode.DEAD_LETTERS);
-}
+    /** A replay of all letters fails if one has no message, which a list can omit. */
+    void replayDeadLetters(String selector, boolean listsFirst) {
+        calls.trackCall(
+                "replayDeadLetters",
+                selector,
+                listsFirst
+                        ? client.listDeadLetters(Selector.of(selector))
+                                .thenCompose(letters -> client.replayDeadLetters(
+                                        letters.stream()
+                                                .filter(letter -> letter.message() != null)
+                                                .toList(),
+                                        false))
+                        : client.replayDeadLetters(Selector.of(selector), false),
+                ErrorCode.DEAD_LETTERS);
+    }
 
-void resumeGroup(String selector, String group, boolean skip) {
+    void resumeGroup(String selector, String group, boolean skip) {
         calls.trackCall(
                 "resumeGroup " + group,
                 selector,
@@ -308,28 +320,28 @@ void resumeGroup(String selector, String group, boolean skip) {
     }
 
     private List<MailboxLocation> listLocations() {
-return history.mailboxes.values().stream()
-.filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
-.sorted(Comparator.comparing(mailbox -> mailbox.name))
-.map(mailbox -> mailbox.locations.getLast())
-.toList();
-}
+        return history.mailboxes.values().stream()
+                .filter(mailbox -> mailbox.phase != MailboxHistory.Phase.DELETED)
+                .sorted(Comparator.comparing(mailbox -> mailbox.name))
+                .map(mailbox -> mailbox.locations.getLast())
+                .toList();
+    }
 
-/** Compares the directory with the mailboxes that exist. Returns false if one moved meanwhile. No call may be in progress. */
-boolean checkDirectory() {
-List<MailboxLocation> expected = listLocations();
+    /** Compares the directory with the mailboxes that exist. Returns false if one moved meanwhile. No call may be in progress. */
+    boolean checkDirectory() {
+        List<MailboxLocation> expected = listLocations();
         List<MailboxLocation> listed = checked.cluster().await(client.listMailboxes(Selector.of("*"))).stream()
                 .map(info -> info.description().location())
                 .toList();
         List<String> names = checked.cluster().await(client.listNames("*", Integer.MAX_VALUE));
-if (!expected.equals(listLocations())) {
-return false;
-}
+        if (!expected.equals(listLocations())) {
+            return false;
+        }
         checked.require(
                 Property.P4,
                 listed.equals(expected) && names.size() == expected.size(),
                 () -> "the directory lists " + names + " at " + listed + ", expected " + expected);
-return true;
+        return true;
     }
 
     private void require(boolean condition, Supplier<String> detail) {

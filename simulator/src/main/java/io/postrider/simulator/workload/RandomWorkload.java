@@ -1,10 +1,10 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.protocol.model.MoveGain;
-import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.model.MoveGain;
+import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedCluster;
@@ -15,8 +15,17 @@ import java.util.List;
 /** The clients and handlers of one seed. */
 public final class RandomWorkload {
     private static final String ALL_MAILBOXES = "box/*";
-    private static final List<String> HOOKS =
-            List.of("allowCreate", "allowAttach", "allowMove", "allowArrival", "allowSender", "allowSubscribe", "allowDetach", "allowDelete", "none", "none");
+    private static final List<String> HOOKS = List.of(
+            "allowCreate",
+            "allowAttach",
+            "allowMove",
+            "allowArrival",
+            "allowSender",
+            "allowSubscribe",
+            "allowDetach",
+            "allowDelete",
+            "none",
+            "none");
 
     private final CheckedCluster checked;
     private final Scheduler scheduler;
@@ -32,8 +41,6 @@ public final class RandomWorkload {
     private final CallTracker cleanupCalls;
 
     private final Operator cleanupOperator;
-
-
 
     public RandomWorkload(CheckedCluster checked) {
         this.checked = checked;
@@ -81,10 +88,21 @@ public final class RandomWorkload {
                 "resumeGroup",
                 4,
                 () -> drawOperator().resumeGroup(drawSelector(), drawGroup(), scheduler.drawChance(0.5)));
-        actions.addOptionalAction("setParams", 3, () -> drawOperator().setParams(drawSelector(), drawGroup(), scheduler.getRandom().nextInt(100), scheduler.drawChance(0.5)));
-actions.addOptionalAction("replayDeadLetters", 4, () -> drawOperator().replayDeadLetters(drawSelector(), scheduler.drawChance(0.5)));
-actions.addOptionalAction("setRebalancing", 1, () -> setRebalancing(scheduler.drawChance(0.8)));
-actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
+        actions.addOptionalAction(
+                "setParams",
+                3,
+                () -> drawOperator()
+                        .setParams(
+                                drawSelector(),
+                                drawGroup(),
+                                scheduler.getRandom().nextInt(100),
+                                scheduler.drawChance(0.5)));
+        actions.addOptionalAction(
+                "replayDeadLetters",
+                4,
+                () -> drawOperator().replayDeadLetters(drawSelector(), scheduler.drawChance(0.5)));
+        actions.addOptionalAction("setRebalancing", 1, () -> setRebalancing(scheduler.drawChance(0.8)));
+        actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
         actions.addOptionalAction(
                 "setController",
                 1,
@@ -98,11 +116,12 @@ actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDea
     }
 
     private void setRebalancing(boolean isEnabled) {
-RebalancingPolicy policy = new RebalancingPolicy(List.of(ALL_MAILBOXES), RebalancingPolicy.DEFAULT_MAX_MOVES_PER_MINUTE, MoveGain.DEFAULT_MIN_GAIN);
-calls.trackCall("setRebalancing", "", drawOperator().client.setRebalancing(isEnabled ? policy : null));
-}
+        RebalancingPolicy policy = new RebalancingPolicy(
+                List.of(ALL_MAILBOXES), RebalancingPolicy.DEFAULT_MAX_MOVES_PER_MINUTE, MoveGain.DEFAULT_MIN_GAIN);
+        calls.trackCall("setRebalancing", "", drawOperator().client.setRebalancing(isEnabled ? policy : null));
+    }
 
-private void addReadActions() {
+    private void addReadActions() {
         actions.addOptionalAction("getBriefcase", 4, () -> drawOperator().getBriefcase(drawMailbox(), drawGroup()));
         actions.addOptionalAction("describeMailbox", 2, () -> drawOperator().describeMailbox(drawMailbox()));
         actions.addOptionalAction("waitUntilHandled", 2, () -> drawOperator().waitUntilHandled(drawMailbox()));
@@ -154,9 +173,9 @@ private void addReadActions() {
             return pendingCall != null ? pendingCall : cleanupCalls.findPendingCall();
         });
         // The rebalancer can start a move at any time.
-if (!operators.stream().allMatch(Operator::checkDirectory)) {
-waitUntilFinished();
-}
+        if (!operators.stream().allMatch(Operator::checkDirectory)) {
+            waitUntilFinished();
+        }
     }
 
     /** Does what only an operator can do to let work continue. */
@@ -174,11 +193,12 @@ waitUntilFinished();
             cleanupOperator.deleteDeadLetters(mailbox.name);
         }
         boolean needsGroup = state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0;
-if ((needsGroup || !state.subscriptions.isEmpty()) && checked.cluster().getHandlers().hasVetoed()) {
-List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(mailbox.name))
-.forEach(scope -> cleanupOperator.setController(scope, null));
-}
-state.subscriptions.forEach(subscription -> cleanupCalls.trackCall(
+        if ((needsGroup || !state.subscriptions.isEmpty())
+                && checked.cluster().getHandlers().hasVetoed()) {
+            List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(mailbox.name))
+                    .forEach(scope -> cleanupOperator.setController(scope, null));
+        }
+        state.subscriptions.forEach(subscription -> cleanupCalls.trackCall(
                 "delete " + subscription.name(),
                 mailbox.name,
                 cleanupOperator

@@ -1,20 +1,20 @@
 package io.postrider.simulator.cluster;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.postrider.simulator.engine.HandlerRuntime;
-import io.postrider.protocol.model.MailboxSpec;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedCluster;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -68,20 +68,21 @@ class CreateRetryTest {
     }
 
     @Test
-void directorysTimeoutDoesNotMakeTheReservationOfAnotherCallItsOwn() {
-droppedRequests.add(DataRequest.Install.class);
-CompletableFuture<Void> first = fixture.getOperator().createMailbox("rig", Target.ANY);
-fixture.runFor(500);
-CompletableFuture<Void> second = fixture.getOperator().createMailbox(
-new MailboxSpec("rig", Target.ANY, List.of(HandlerRuntime.defineGroup("check", "1")), null));
-fixture.runFor(21_000);
-droppedRequests.clear();
+    void directorysTimeoutDoesNotMakeTheReservationOfAnotherCallItsOwn() {
+        droppedRequests.add(DataRequest.Install.class);
+        CompletableFuture<Void> first = fixture.getOperator().createMailbox("rig", Target.ANY);
+        fixture.runFor(500);
+        CompletableFuture<Void> second = fixture.getOperator()
+                .createMailbox(
+                        new MailboxSpec("rig", Target.ANY, List.of(HandlerRuntime.defineGroup("check", "1")), null));
+        fixture.runFor(21_000);
+        droppedRequests.clear();
 
-fixture.await(first);
-assertThatThrownBy(() -> fixture.await(second)).hasMessageContaining("has no group 'check'");
-}
+        fixture.await(first);
+        assertThatThrownBy(() -> fixture.await(second)).hasMessageContaining("has no group 'check'");
+    }
 
-private void assertCreationSurvivesFullDisks(long durationMs) {
+    private void assertCreationSurvivesFullDisks(long durationMs) {
         CompletableFuture<Void> creation = fixture.getOperator().createMailbox("rig", Target.ANY);
         fixture.runFor(500);
         fillDisks();

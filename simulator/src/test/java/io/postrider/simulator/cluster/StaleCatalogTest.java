@@ -1,20 +1,11 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.topology.ShardPlan;
-import java.util.concurrent.Future;
-import java.util.HashSet;
-import io.postrider.simulator.environment.Endpoint;
-import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.server.node.placement.CandidateSearch;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
@@ -23,13 +14,22 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.server.node.NodeRuntime;
+import io.postrider.server.node.placement.CandidateSearch;
 import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operator calls while the catalog, or the nodes' copy of it, lacks a recent change. */
 class StaleCatalogTest {
@@ -80,50 +80,64 @@ class StaleCatalogTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void recoveryReachesAnUnlistedVoterUnlessItIsCancelled(boolean isCancelled) {
-startCluster(3, 3);
-dropRequests(ClusterRequest.ReadTopology.class);
-SimulatedMachine unlisted = fixture.addSite("site-0", 1).getFirst();
-unlisted.start();
-fixture.runFor(5000);
-fixture.getMachine(0).destroy();
-cluster.waitUntilReplicated();
-fixture.getMachine(1).destroy();
-unlisted.cutPower();
-unlisted.start();
+    @ValueSource(booleans = {false, true})
+    void recoveryReachesAnUnlistedVoterUnlessItIsCancelled(boolean isCancelled) {
+        startCluster(3, 3);
+        dropRequests(ClusterRequest.ReadTopology.class);
+        SimulatedMachine unlisted = fixture.addSite("site-0", 1).getFirst();
+        unlisted.start();
+        fixture.runFor(5000);
+        fixture.getMachine(0).destroy();
+        cluster.waitUntilReplicated();
+        fixture.getMachine(1).destroy();
+        unlisted.cutPower();
+        unlisted.start();
 
-CompletableFuture<List<Integer>> recovery = fixture.getOperator().recover(RecoveryMode.TRUST_DISKS);
-Set<Endpoint> trustedVoters = new HashSet<>();
-cluster.getNetwork().addFilter((_, destination, type, frame, _) -> {
-if (type == FrameType.REQUEST && RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.RecoverReplica
-&& trustedVoters.add(destination) && isCancelled) {
-recovery.cancel(false);
-}
-return true;
-});
-fixture.runFor(20_000);
+        CompletableFuture<List<Integer>> recovery = fixture.getOperator().recover(RecoveryMode.TRUST_DISKS);
+        Set<Endpoint> trustedVoters = new HashSet<>();
+        cluster.getNetwork().addFilter((_, destination, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.RecoverReplica
+                    && trustedVoters.add(destination)
+                    && isCancelled) {
+                recovery.cancel(false);
+            }
+            return true;
+        });
+        fixture.runFor(20_000);
 
-assertThat(trustedVoters).hasSize(isCancelled ? 1 : 2);
-assertThat(recovery.state()).isEqualTo(isCancelled ? Future.State.CANCELLED : Future.State.SUCCESS);
-}
+        assertThat(trustedVoters).hasSize(isCancelled ? 1 : 2);
+        assertThat(recovery.state()).isEqualTo(isCancelled ? Future.State.CANCELLED : Future.State.SUCCESS);
+    }
 
-@Test
-void searchFindsASpareWhoseAddressInThePlanIsStale() {
-startCluster(4, 3);
-NodeInfo spare = ClusterFixture.getInfo(fixture.getMachine(3));
-NodeInfo stale = new NodeInfo(spare.id(), spare.host(), spare.port() + 1, 1, spare.region(), spare.site(), spare.machine());
-ShardPlan plan = new ShardPlan(1, cluster.findLeader(ShardIds.CATALOG).getReplica().getMembership(), true, 0, List.of(), List.of(stale), List.of());
-CompletableFuture<NodeInfo> found = new CompletableFuture<>();
+    @Test
+    void searchFindsASpareWhoseAddressInThePlanIsStale() {
+        startCluster(4, 3);
+        NodeInfo spare = ClusterFixture.getInfo(fixture.getMachine(3));
+        NodeInfo stale = new NodeInfo(
+                spare.id(), spare.host(), spare.port() + 1, 1, spare.region(), spare.site(), spare.machine());
+        ShardPlan plan = new ShardPlan(
+                1,
+                cluster.findLeader(ShardIds.CATALOG).getReplica().getMembership(),
+                true,
+                0,
+                List.of(),
+                List.of(stale),
+                List.of());
+        CompletableFuture<NodeInfo> found = new CompletableFuture<>();
 
-new CandidateSearch(ClusterFixture.getInfo(fixture.getMachine(0)), fixture.getClient().router(), plan, node -> node.id() == spare.id())
-.findAnyNode(List.of(), found::complete);
+        new CandidateSearch(
+                        ClusterFixture.getInfo(fixture.getMachine(0)),
+                        fixture.getClient().router(),
+                        plan,
+                        node -> node.id() == spare.id())
+                .findAnyNode(List.of(), found::complete);
 
-assertThat(fixture.await(found)).isEqualTo(spare);
-}
+        assertThat(fixture.await(found)).isEqualTo(spare);
+    }
 
-@Test
-void controllerSetAfterACatalogFailoverAppliesAtOnce() {
+    @Test
+    void controllerSetAfterACatalogFailoverAppliesAtOnce() {
         startCluster(4, 3);
         SimulatedMachine catalogLeader =
                 cluster.findLeader(ShardIds.CATALOG).getNode().getMachine();
