@@ -9,6 +9,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
@@ -83,11 +84,13 @@ class MembershipFaultsTest {
         assertThat(scenario.scheduler.runUntil(() -> stream.getUnansweredCount() == 0, 500))
                 .isTrue();
         scenario.getMachine(2).getHost().setAddedDiskLatencyMs(0);
+        // Each queued disk task keeps its delay until the machine restarts.
+        scenario.getMachine(2).cutPower();
     }
 
     @Test
     void spareGetsSnapshotInsteadOfLongLog() {
-        startCluster(4, 1);
+        startCluster(4, 1, ReplicationSettings.DEFAULT);
         for (int count = 0; count < 200; count++) {
             stream.sendIncompressibleMessage(10_000);
         }
@@ -155,9 +158,12 @@ class MembershipFaultsTest {
     }
 
     private void startCluster(int machineCount, int nodesPerMachine) {
+        startCluster(machineCount, nodesPerMachine, ReplicationSettings.TINY);
+    }
+
+    private void startCluster(int machineCount, int nodesPerMachine, ReplicationSettings replication) {
         ClusterSpec defaults = Scenario.createSpec(machineCount);
-        NodeSettings settings = new NodeSettings(
-                defaults.settings().shard(), defaults.settings().replication(), REPAIR_DELAY_MS, 0);
+        NodeSettings settings = new NodeSettings(defaults.settings().shard(), replication, REPAIR_DELAY_MS, 0);
         scenario = new Scenario(
                 1,
                 new ClusterSpec(

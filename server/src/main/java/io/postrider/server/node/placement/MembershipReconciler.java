@@ -119,7 +119,7 @@ public final class MembershipReconciler {
 
     private void advanceLearner(ShardPlan plan, ReplicaStatus status, Follower learner) {
         NodeInfo node = learner.node();
-        if (Math.max(learner.silenceMs(), learner.stallMs()) >= LEARNER_TIMEOUT_MS) {
+        if (learner.silenceMs() >= LEARNER_TIMEOUT_MS || getFitness(plan, status, node) == Fitness.LOST) {
             failedLearnerId = node.id();
             removeMember(plan, node);
         } else if (!isImprovement(plan, status, node)) {
