@@ -166,7 +166,7 @@ final class HandoffQueue {
                 }
             }
         }
-        batchClock.scheduleTask(batchClock.takeStreamDelayNs(), this::pollSegments);
+        loop.schedule(batchClock.takeStreamDelayNs(), TimeUnit.NANOSECONDS, this::pollSegments);
     }
 
     private static final class Segment {

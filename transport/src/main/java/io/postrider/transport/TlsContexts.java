@@ -68,6 +68,8 @@ final class TlsContexts {
 
     private static SslContextBuilder createServerBuilder(String privateKey, String certificate)
             throws GeneralSecurityException {
-        return SslContextBuilder.forServer(Pem.parsePrivateKey(privateKey), Pem.parseCertificate(certificate));
+        // Netty passes the key through a key store in memory, and the default type spends 0.2 s on encrypting it.
+        return SslContextBuilder.forServer(Pem.parsePrivateKey(privateKey), Pem.parseCertificate(certificate))
+                .keyStoreType("JKS");
     }
 }

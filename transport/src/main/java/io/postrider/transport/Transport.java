@@ -15,6 +15,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.runtime.WorkBudget;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Transport implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
 
+    final CpuPressure cpuPressure =
+            new CpuPressure(new IdleTimeReader(Path.of("/proc"))::readIdleNs, System.nanoTime());
     private final ClusterFile cluster;
     private final long nodeId;
     private final Consumer<Throwable> failureHandler;

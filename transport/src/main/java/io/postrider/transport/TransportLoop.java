@@ -89,6 +89,11 @@ public final class TransportLoop implements EventLoop, Network {
         return random;
     }
 
+    @Override
+    public long getPressureDelayNs() {
+        return transport.cpuPressure.measureDelayNs(System.nanoTime());
+    }
+
     /** Discards {@code task} if the transport is closed. */
     @Override
     public void execute(Runnable task) {

@@ -13,6 +13,11 @@ public interface EventLoop {
 
     RandomGenerator getRandom();
 
+    /** Returns how long work should collect in batches because this machine is short of CPU time, or 0 if it has enough. */
+    default long getPressureDelayNs() {
+        return 0;
+    }
+
     /** Runs {@code task} after the tasks already queued and the frames already read, which makes it a batching point. */
     void execute(Runnable task);
 

@@ -14,12 +14,10 @@ public final class BatchClock {
     private static final long MIN_INTERVAL_NS = 1L << 19;
     static final long MAX_INTERVAL_NS = 1L << 24;
     private static final int CLIENT_ROUND_TRIP_COUNT = 4;
-    private static final int LATENESS_SMOOTHING_COUNT = 64;
-    private static final long MAX_SATURATED_INTERVAL_NS = 1L << 26;
-    private static final int SCHEDULING_DELAYS_PER_INTERVAL = 8;
 
-    /** The timers of an idle process can be this late. */
-    private static final long TOLERATED_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_SATURATED_INTERVAL_NS = 1L << 26;
+    /** Lets a client collect the messages of its producer threads before a batch that is due at the same time. */
+    static final long TIMER_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     /** Whether a client is passing messages of its producer threads to their channels, and when the oldest was sent. */
     public boolean isInHandoff;
@@ -29,13 +27,14 @@ public final class BatchClock {
     private final EventLoop loop;
     private final int roundTripCount;
     private final long phaseNs;
-    private long meanLatenessNs;
+    private final long maxPressureDelayNs;
     private long shortestIntervalNs = Long.MAX_VALUE;
 
     /** A node's outputs have been batched as messages already, so its intervals are shorter. */
     BatchClock(EventLoop loop, boolean isClient) {
         this.loop = loop;
         roundTripCount = isClient ? CLIENT_ROUND_TRIP_COUNT : 1;
+        maxPressureDelayNs = isClient ? MAX_SATURATED_INTERVAL_NS : 0;
         phaseNs = loop.getNanoTime();
     }
 
@@ -51,23 +50,10 @@ public final class BatchClock {
         return getDelayNs(loop.getNanoTime(), intervalNs);
     }
 
-    /** Runs {@code task} after {@code delayNs}, and measures how late it starts. */
-    public void scheduleTask(long delayNs, Runnable task) {
-        long dueNs = loop.getNanoTime() + delayNs;
-        loop.schedule(delayNs, TimeUnit.NANOSECONDS, () -> {
-            long latenessNs = Math.min(loop.getNanoTime() - dueNs, MAX_SATURATED_INTERVAL_NS / 2);
-            meanLatenessNs += (latenessNs - meanLatenessNs) / LATENESS_SMOOTHING_COUNT;
-            task.run();
-        });
-    }
-
+    /** Runs {@code task} after the senders that are due at the same time. */
     void scheduleAfterLongestInterval(Runnable task) {
-        scheduleTask(getDelayNs(loop.getNanoTime(), MAX_INTERVAL_NS), task);
-    }
-
-    /** Returns how long this loop has recently waited for a core, on average. */
-    long getSchedulingDelayNs() {
-        return Math.max(0, meanLatenessNs - TOLERATED_LATENESS_NS);
+        long delayNs = getDelayNs(loop.getNanoTime(), MAX_INTERVAL_NS) + 2 * TIMER_DELAY_NS;
+        loop.schedule(delayNs, TimeUnit.NANOSECONDS, () -> loop.execute(task));
     }
 
     /** Returns when the batch follows that a stream with a response time of {@code roundTripNs} sent at {@code sentAtNs}. */
@@ -87,7 +73,7 @@ public final class BatchClock {
     private long getIntervalNs(long roundTripNs) {
         return Long.highestOneBit(Math.max(
                 Math.clamp(roundTripCount * roundTripNs, MIN_INTERVAL_NS, MAX_INTERVAL_NS),
-                Math.min(SCHEDULING_DELAYS_PER_INTERVAL * getSchedulingDelayNs(), MAX_SATURATED_INTERVAL_NS)));
+                Math.min(loop.getPressureDelayNs(), maxPressureDelayNs)));
     }
 
     private long getDelayNs(long fromNs, long intervalNs) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * costs the replicas much the same however small it is. The interval follows the response time, so batches grow when
  * the shard slows down. Channels take turns, and a blocked channel is not in the queue.
  */
-final class ShardSender {
+final class ShardSender implements SmallBatchLimiter.Applicant {
     static final int FULL_BATCH_BYTES = 256 << 10;
     private static final int MAX_RUN_BYTES = 64 << 10;
     /** With its headers and the TLS records that enclose it, such a batch fits TCP's initial window. */
@@ -31,13 +31,11 @@ final class ShardSender {
 
     private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
     private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 8;
-    /** Lets a client collect the messages of its producer threads before a batch that is due at the same time. */
-    private static final long TIMER_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private final SendContext context;
     private final int shardId;
     private final LeaderClock leaderClock = new LeaderClock();
-    private final Runnable admissionCallback = this::onAdmitted;
+
     private ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
     private final Map<AppendBatch, Integer> bytesByBatch = new LinkedHashMap<>();
     /** An estimate, since a queued channel may have moved or failed. */
@@ -46,7 +44,7 @@ final class ShardSender {
     private int fullBatchBytes = FULL_BATCH_BYTES;
     private List<Integer> connectingShardIds = List.of();
     private int bytesInFlight;
-    private int readyMessageCount;
+
     private int lastMessageCount;
     private long lastBatchAtNs;
     /** When a batch last left no message behind. */
@@ -56,6 +54,7 @@ final class ShardSender {
     private long minRoundTripNs;
     private boolean urgent;
     private boolean awaitsAdmission;
+    private boolean isAdmitted;
     private boolean flushScheduled;
     private @Nullable Cancellable timer;
     private long timerDeadlineNs;
@@ -75,7 +74,7 @@ final class ShardSender {
 
     void addReadyBytes(int byteCount) {
         readyBytes += byteCount;
-        readyMessageCount++;
+
         if ((awaitsAdmission && !isBatchSmall()) || readyBytes >= fullBatchBytes) {
             scheduleFlush();
         }
@@ -132,28 +131,37 @@ final class ShardSender {
             sendBatch();
         }
         if (isEarly && !readyChannels.isEmpty()) {
-            startTimer(dueNs + TIMER_DELAY_NS);
+            startTimer(dueNs + BatchClock.TIMER_DELAY_NS);
         }
     }
 
     private boolean tryAdmitBatch() {
         awaitsAdmission = !readyChannels.isEmpty()
                 && !urgent
+                && !isAdmitted
                 && isBatchSmall()
-                && !context.smallBatches.tryAdmitBatch(admissionCallback);
+                && !context.smallBatches.tryAdmitBatch(this);
         return !awaitsAdmission;
     }
 
     private boolean isBatchSmall() {
-        return readyMessageCount < SmallBatchLimiter.MIN_UNLIMITED_MESSAGE_COUNT && readyBytes < INITIAL_BATCH_BYTES;
+        return readyBytes < INITIAL_BATCH_BYTES;
     }
 
-    private void onAdmitted() {
-        if (awaitsAdmission) {
-            // Exempts the batch until it has left.
-            readyMessageCount = SmallBatchLimiter.MIN_UNLIMITED_MESSAGE_COUNT;
-            scheduleFlush();
-        }
+    @Override
+    public long getReadyBytes() {
+        return readyBytes;
+    }
+
+    @Override
+    public long getFirstReadyAtNs() {
+        return firstReadyAtNs;
+    }
+
+    @Override
+    public void onAdmitted() {
+        isAdmitted = true;
+        scheduleFlush();
     }
 
     /** A caller that awaits each acknowledgement before its next message is not a stream. */
@@ -200,7 +208,8 @@ final class ShardSender {
         if (readyChannels.isEmpty()) {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
-            readyMessageCount = 0;
+            isAdmitted = false;
+            context.smallBatches.removeApplicant(this);
         }
         readyBytes = readyChannels.isEmpty() ? 0 : Math.max(0, readyBytes - writer.getSize());
         if (messageCount == 0) {

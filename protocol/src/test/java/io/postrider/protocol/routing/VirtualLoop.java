@@ -15,8 +15,7 @@ public final class VirtualLoop implements EventLoop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueAtNs).thenComparingLong(Task::id));
     private final RandomGenerator random;
-    /** Added to each nonzero delay, as on a saturated core. */
-    public long timerLatenessNs;
+    public long pressureDelayNs;
 
     private long nowNs;
     private long nextId;
@@ -77,8 +76,13 @@ public final class VirtualLoop implements EventLoop {
     }
 
     @Override
+    public long getPressureDelayNs() {
+        return pressureDelayNs;
+    }
+
+    @Override
     public Cancellable schedule(long delay, TimeUnit unit, Runnable action) {
-        Task task = new Task(nowNs + unit.toNanos(delay) + (delay > 0 ? timerLatenessNs : 0), nextId++, action);
+        Task task = new Task(nowNs + unit.toNanos(delay), nextId++, action);
         tasks.add(task);
         return () -> tasks.remove(task);
     }

@@ -3,9 +3,9 @@ package io.postrider.protocol.sending;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.routing.VirtualLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All durations are in virtual time. */
@@ -15,49 +15,78 @@ class SmallBatchLimiterTest {
     private final SmallBatchLimiter limiter = new SmallBatchLimiter(loop, clock);
 
     @Test
-    void delaysNothingWhileTimersAreOnTime() {
-        runLateTimers(1);
-        assertThat(measureWaitsMs(1000)).hasSize(1000).containsOnly(0L);
+    void delaysNothingWithoutPressure() {
+        assertThat(offerBatches(1000)).allMatch(batch -> batch.waitMs == 0);
     }
 
     @Test
-    void spacesBatchesOnSaturatedCoreAndBoundsTheirWait() {
-        runLateTimers(3);
-        List<Long> waitsMs = measureWaitsMs(1000);
-        assertThat(waitsMs).hasSize(1000).allMatch(waitMs -> waitMs < 270);
-        assertThat(waitsMs).filteredOn(waitMs -> waitMs < 200).hasSizeBetween(45, 55);
-    }
-
-    @Test
-    void lengthensIntervalOnlyDuringSaturation() {
-        long initialNs = clock.getNextBatchNs(0, 1_000_000);
-        runLateTimers(6);
-        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 25);
-        runLateTimers(0);
-        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(initialNs);
-        assertThat(measureWaitsMs(1000)).containsOnly(0L);
-    }
-
-    private void runLateTimers(long latenessMs) {
-        loop.timerLatenessNs = TimeUnit.MILLISECONDS.toNanos(latenessMs);
-        for (int count = 0; count < 500; count++) {
-            clock.scheduleTask(1, () -> {});
-            loop.runUntil(loop::isIdle);
-        }
-    }
-
-    private List<Long> measureWaitsMs(int shardCount) {
-        long startNs = loop.getNanoTime();
-        List<Long> waitsMs = new ArrayList<>();
-        for (int index = 0; index < shardCount; index++) {
-            Runnable recordWait = () -> waitsMs.add(TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startNs));
-            if (limiter.tryAdmitBatch(recordWait)) {
-                recordWait.run();
-            } else {
-                assertThat(limiter.tryAdmitBatch(recordWait)).isFalse();
-            }
-        }
+    void spacesBatchesUnderPressureAndBoundsTheirWait() {
+        loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(32);
+        List<Batch> batches = offerBatches(1000);
         loop.runUntil(loop::isIdle);
-        return waitsMs;
+        assertThat(batches).allMatch(batch -> batch.waitMs < 770);
+        assertThat(batches).filteredOn(batch -> batch.waitMs < 200).hasSizeBetween(45, 55);
+    }
+
+    @Test
+    void admitsLargerBatchFirst() {
+        loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(32);
+        assertThat(offerBatches(100)).filteredOn(batch -> batch.waitMs == 0).hasSize(1);
+        Batch larger = offerBatch(1000);
+        loop.runUntil(loop::isIdle);
+        assertThat(larger.waitMs).isBetween(1L, 17L);
+    }
+
+    @Test
+    void doesNotDelayCallerOfSingleShard() {
+        loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(120);
+        Batch batch = new Batch(100);
+        assertThat(Stream.generate(() -> limiter.tryAdmitBatch(batch)).limit(10))
+                .containsOnly(true);
+    }
+
+    @Test
+    void lengthensIntervalOfClientsOnlyUnderPressure() {
+        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 21);
+        loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(40);
+        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 25);
+        assertThat(new BatchClock(loop, false).getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 19);
+    }
+
+    private List<Batch> offerBatches(int shardCount) {
+        return Stream.generate(() -> offerBatch(100)).limit(shardCount).toList();
+    }
+
+    private Batch offerBatch(long byteCount) {
+        Batch batch = new Batch(byteCount);
+        if (limiter.tryAdmitBatch(batch)) {
+            batch.onAdmitted();
+        }
+        return batch;
+    }
+
+    private final class Batch implements SmallBatchLimiter.Applicant {
+        private final long byteCount;
+        private final long readyAtNs = loop.getNanoTime();
+        private long waitMs = Long.MAX_VALUE;
+
+        Batch(long byteCount) {
+            this.byteCount = byteCount;
+        }
+
+        @Override
+        public long getReadyBytes() {
+            return byteCount;
+        }
+
+        @Override
+        public long getFirstReadyAtNs() {
+            return readyAtNs;
+        }
+
+        @Override
+        public void onAdmitted() {
+            waitMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - readyAtNs);
+        }
     }
 }

@@ -229,6 +229,7 @@ public final class EntryBuffer {
         }
         predictMessages();
         long nowNs = loop.getNanoTime();
+        pacer.updatePressure(nowNs, loop.getPressureDelayNs());
         pacer.onEntryProposed(awaitsHandlers ? dueAtNs : nowNs, messageBytes);
         for (Stage stage : BATCHING_STAGES) {
             leadership.counters.stages.finishWait(stage, nowNs);

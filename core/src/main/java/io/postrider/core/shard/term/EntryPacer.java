@@ -19,7 +19,13 @@ final class EntryPacer {
     private static final long MAX_STREAM_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int SMOOTHING_COUNT = 8;
 
+    private static final long MAX_PRESSURE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Below this rate the pressure delay applies in proportion, so that it does not slow callers that await each response. */
+    private static final double BUSY_BYTES_PER_NS = 1e-3;
+
     private long durationNs;
+    private long pressureIntervalNs;
     /** When the next entry would start if all earlier ones had been one interval apart. */
     private long scheduledNs;
 
@@ -64,11 +70,17 @@ final class EntryPacer {
         }
     }
 
+    void updatePressure(long nowNs, long pressureDelayNs) {
+        double bytesPerNs = (double) messageBytes / (1 + Math.max(messageGapNs, nowNs - lastMessageEntryNs));
+        pressureIntervalNs = (long)
+                (Math.min(pressureDelayNs, MAX_PRESSURE_INTERVAL_NS) * Math.min(1, bytesPerNs / BUSY_BYTES_PER_NS));
+    }
+
     void onEntryApplied(long elapsedNs) {
         durationNs += (Math.min(elapsedNs, MAX_DURATION_NS) - durationNs) / SMOOTHING_COUNT;
     }
 
     long getIntervalNs() {
-        return durationNs * INTERVAL_PERCENT / 100;
+        return Math.max(durationNs * INTERVAL_PERCENT / 100, pressureIntervalNs);
     }
 }

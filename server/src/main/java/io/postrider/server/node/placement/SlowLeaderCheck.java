@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ public final class SlowLeaderCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderCheck.class);
     private static final int MIN_DELAY_MS = 40;
     private static final int MIN_GAIN_FACTOR = 4;
+    private static final int TOLERATED_PRESSURE_DELAY_COUNT = 4;
 
     /** On a congested link the query waits behind the entries. */
     private static final int QUERY_TIMEOUT_MS = 30_000;
@@ -81,7 +83,8 @@ public final class SlowLeaderCheck {
         ReplicaStatus status = replica.getStatus();
         long loadDelayMs = substituteDelayAge.getElapsedMs() < SUBSTITUTE_DELAY_EXPIRY_MS ? substituteDelayMs : 0;
         if (openQueryCount > 0
-                || getCommitDelay(loop, status).sustainedMs() < Math.max(MIN_DELAY_MS, 2 * loadDelayMs)) {
+                || getCommitDelay(loop, status).sustainedMs()
+                        < Math.max(MIN_DELAY_MS + getToleratedLoadDelayMs(), 2 * loadDelayMs)) {
             return;
         }
         List<Follower> voters =
@@ -98,6 +101,12 @@ public final class SlowLeaderCheck {
                 }
             });
         }
+    }
+
+    /** A short overload delays messages less than a change of leader, whose cost also spreads the overload. */
+    private long getToleratedLoadDelayMs() {
+        return TOLERATED_PRESSURE_DELAY_COUNT
+                * TimeUnit.NANOSECONDS.toMillis(loop.getRouter().getLoop().getPressureDelayNs());
     }
 
     /** Answers, on a follower, with its own delay plus the round trip to another follower. */

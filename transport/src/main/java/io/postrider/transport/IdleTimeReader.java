@@ -1,0 +1,62 @@
+package io.postrider.transport;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Reads the idle time of the CPUs on which this process may run. The kernel measures that, whereas it only samples busy times. */
+public final class IdleTimeReader {
+    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
+
+    private final Path statFile;
+    private final Set<String> cpuNames = new HashSet<>();
+
+    public IdleTimeReader(Path procDirectory) {
+        statFile = procDirectory.resolve("stat");
+        for (String line : readLines(procDirectory.resolve("self/status"))) {
+            if (line.startsWith(AFFINITY_PREFIX)) {
+                for (String range :
+                        line.substring(AFFINITY_PREFIX.length()).strip().split(",", -1)) {
+                    String[] bounds = range.split("-", -1);
+                    int lastIndex = Integer.parseInt(bounds[bounds.length - 1]);
+                    for (int index = Integer.parseInt(bounds[0]); index <= lastIndex; index++) {
+                        cpuNames.add("cpu" + index);
+                    }
+                }
+            }
+        }
+    }
+
+    public int getCpuCount() {
+        return cpuNames.size();
+    }
+
+    /** Returns the sum of the idle and iowait times, or 0 without {@code /proc}. */
+    public long readIdleNs() {
+        long tickCount = 0;
+        for (String line : readLines(statFile)) {
+            if (!line.startsWith("cpu")) {
+                break;
+            }
+            String[] fields = line.split(" ", -1);
+            if (cpuNames.contains(fields[0])) {
+                tickCount += Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
+            }
+        }
+        return tickCount * TICK_NS;
+    }
+
+    private static List<String> readLines(Path file) {
+        try {
+            return Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            return List.of();
+        }
+    }
+}
