@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * batches are small under light load and grow, with a lower cost per message, under heavy load.
  */
 final class Lane {
-    private static final int MAX_RUNS_PER_PRIORITY = 12 << 10;
-    private static final int MAX_BYTES_PER_PRIORITY = 2 << 20;
+    // On saturated cores a batch takes 40 ms or more, so these also limit the rate. See journal/peer-throughput.md.
+ private static final int MAX_RUNS_PER_PRIORITY = 48 << 10;
+    private static final int MAX_BYTES_PER_PRIORITY = 6 << 20;
     private static final int MIN_TASKS_PER_PRIORITY = 16;
     private static final int MAX_TASKS_PER_PRIORITY = 8 << 10;
     private static final long FAST_BATCH_MS = 10;
