@@ -9,7 +9,8 @@ const createFunction = Function;
 /** Ends the first pass over a value that has references. */
 const REFERENCE_FOUND = Symbol('reference found');
 
-/** @typedef {{keys: string[], useCount: number, read: ((decoder: Decoder, depth: number) => object) | null}} Shape */
+/** @typedef {(decoder: Decoder, depth: number) => object} ValueReader */
+/** @typedef {{keys: string[], useCount: number, read: ValueReader | null}} Shape */
 
 /** @type {RangeCache<Shape>} */
 const shapes = new RangeCache(9, MAX_CACHED_KEY_BLOCK_BYTES, (reader, start, length) => {
@@ -19,12 +20,13 @@ const shapes = new RangeCache(9, MAX_CACHED_KEY_BLOCK_BYTES, (reader, start, len
   return { keys, useCount: 0, read: null };
 });
 
-/** @type {(keys: string[]) => any} An object literal allocates its final layout at once. */
-function compileShape(keys) {
-  const fields = keys.map(
-    (key) => `${key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)}: decoder.readValue(depth)`,
-  );
-  return createFunction('decoder', 'depth', `return {${fields}}`);
+/** @type {(literal: string) => any} A literal allocates its final layout at once. */
+export const compileReader = (literal) => createFunction('decoder', 'depth', `return ${literal}`);
+
+/** @type {(keys: string[], printRead?: (key: string) => string) => ValueReader} */
+export function compileShape(keys, printRead = () => 'decoder.readValue(depth)') {
+  const fields = keys.map((key) => `${key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)}: ${printRead(key)}`);
+  return compileReader(`{${fields}}`);
 }
 
 /** Decodes bodies and params. It skips attributes, and throws a TypeError or RangeError for invalid input. */
@@ -32,14 +34,16 @@ export class Decoder extends ByteReader {
   /** @type {Map<number, any> | null} Objects by position. References are rare, so only a second pass records them. */
   targets = null;
 
-  /** Decodes a range that is exactly one value. @param {number} start @param {number} end @returns {any} */
-  decode(start, end) {
+  /**
+   * Decodes a range that is exactly one value.
+   * @param {number} start @param {number} end @param {{readBody(decoder: Decoder): unknown} | null} bodyReader @returns {any}
+   */
+  decode(start, end, bodyReader = null) {
     this.position = start;
     this.limit = end;
     this.targets = null;
     let value;
-    try {
-      value = this.readValue(0);
+    try { value = bodyReader === null ? this.readValue(0) : bodyReader.readBody(this);
     } catch (error) {
       value = this.repeatWithTargets(error, start, () => this.readValue(0));
     }
@@ -79,7 +83,7 @@ export class Decoder extends ByteReader {
   readTaggedValue(tag, depth) {
     if (tag === LATIN1) return this.readLatin1();
     const start = this.position - 1;
-    if (tag === OBJECT) return this.readObject(start, depth + 1);
+    if (tag === OBJECT) return this.readObject(this.readShape(depth + 1), start, depth + 1);
     if (tag === ARRAY) return this.readElements(this.addTarget(start, []), this.readCount(), depth + 1);
     return tag === BYTES ? this.addTarget(start, this.readUint8Array()) : this.readRareValue(tag, start, depth);
   }
@@ -148,9 +152,8 @@ export class Decoder extends ByteReader {
     return shapes.get(this, this.position - length, length);
   }
 
-  /** @param {number} start @param {number} depth */
-  readObject(start, depth) {
-    const shape = this.readShape(depth);
+  /** @param {Shape} shape @param {number} start @param {number} depth */
+ readObject(shape, start, depth) {
     if (shape.read !== null && this.targets === null) return shape.read(this, depth);
     if (++shape.useCount === USES_BEFORE_COMPILATION) shape.read = compileShape(shape.keys);
     return this.readProperties(this.addTarget(start, {}), shape.keys, depth);
@@ -261,6 +264,17 @@ export class Decoder extends ByteReader {
     while (this.readByte() === Tag.ATTRIBUTE);
     this.position--;
     return this.readValue(depth);
+  }
+
+  /** Checks a value that nothing reads. @param {number} depth */
+  skipValue(depth) {
+    const tag = this.bytes[this.position];
+    if (tag === BYTES || tag === LATIN1) {
+      this.position++;
+      this.skipContent();
+    } else this.readValue(depth);
+    // A number lets V8 store an array of numbers without boxes.
+    return 0;
   }
 
   /** Skips a length and that many bytes. */

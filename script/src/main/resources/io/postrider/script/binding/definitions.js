@@ -1,3 +1,4 @@
+import { BodyReader } from './body-reader.js';
 import { BUFFER_ACCESS } from './byte-pool.js';
 import { evaluateDeterministically } from './clock.js';
 import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
@@ -6,6 +7,7 @@ import { Decoder } from './decoder.js';
 import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
+import { findProjection, WHOLE_MESSAGE } from './projection.js';
 
 /** In the order of Handler.java. */
 const HANDLER_NAMES = ['onAttach', 'onMessage', 'onTimer', 'onArrival', 'onFailover', 'migrateBriefcase', 'onDetach'];
@@ -61,6 +63,9 @@ export class Code {
   object = null;
   /** @type {(Function | undefined)[]} */
   handlers = [];
+ readsSender = true;
+ /** @type {BodyReader | null} Null if onMessage may read the whole body. */
+ bodyReader = null;
   /** @type {Map<object, boolean> | undefined} */
   moduleObjects = undefined;
   /** @type {ConstantTable | null} */
@@ -91,6 +96,10 @@ export class Code {
       if (isReadOnly) (ArrayBuffer.isView(member) ? Object.preventExtensions : Object.freeze)(member);
     }
     this.handlers = this.isController ? [undefined, callHook] : HANDLER_NAMES.map((name) => Reflect.get(object, name));
+    const onMessage = this.handlers[Handler.MESSAGE];
+    const { readsSender, bodyKeys } = onMessage === undefined ? WHOLE_MESSAGE : findProjection(onMessage);
+    this.readsSender = readsSender;
+    this.bodyReader = bodyKeys === null ? null : new BodyReader(bodyKeys);
     this.object = object;
   }
 

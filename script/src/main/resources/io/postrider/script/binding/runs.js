@@ -7,6 +7,7 @@ import { isObject } from './format.js';
 import { checkIntrinsics, structuredClone } from './intrinsics.js';
 import { decodeUtf8 } from './text-encoding.js';
 
+/** @import { BodyReader } from './body-reader.js' */
 /** @import { Decoder } from './decoder.js' */
 /** @import { Slot } from './slot.js' */
 
@@ -47,10 +48,10 @@ function endRun(endTick) {
   return words[TICK_COUNT] < endTick && task.effectBytes < MAX_TASK_EFFECT_BYTES;
 }
 
-/** @type {(input: Decoder, start: number, end: number) => unknown} */
-function decodeBody(input, start, end) {
+/** @type {(input: Decoder, start: number, end: number, bodyReader: BodyReader | null) => unknown} */
+function decodeBody(input, start, end, bodyReader) {
   try {
-    return input.decode(start, end);
+    return input.decode(start, end, bodyReader);
   } catch (error) {
     throw new Refusal(`message body is malformed: ${/** @type {Error} */ (error).message}`);
   }
@@ -58,8 +59,8 @@ function decodeBody(input, start, end) {
 
 /** @type {(slot: Slot, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => void} */
 export function runMessages(slot, input, position, runCount, firstOffset, endTick) {
-  const { object, handlers } = slot.definition.code;
-  const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
+  const { object, handlers, bodyReader, readsSender } = slot.definition.code;
+ const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
   const { view } = input;
   for (let index = 0; index < runCount; index++) {
     beginStep(DECODE);
@@ -67,8 +68,8 @@ export function runMessages(slot, input, position, runCount, firstOffset, endTic
     const end = position + view.getInt32(position, true);
     const acceptedAtMs = readLong(view, position + ACCEPTED_AT_MS);
     const message = {
-      body: decodeBody(input, position + RECORD_HEADER_BYTES + senderLength, end),
-      sender: senders.get(input, position + RECORD_HEADER_BYTES, senderLength),
+      body: decodeBody(input, position + RECORD_HEADER_BYTES + senderLength, end, bodyReader),
+      sender: readsSender ? senders.get(input, position + RECORD_HEADER_BYTES, senderLength) : '',
       sequence: readLong(view, position + SEQUENCE),
       offset: firstOffset + index,
       acceptedAtMs,
