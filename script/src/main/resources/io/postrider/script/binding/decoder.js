@@ -43,7 +43,8 @@ export class Decoder extends ByteReader {
     this.limit = end;
     this.targets = null;
     let value;
-    try { value = bodyReader === null ? this.readValue(0) : bodyReader.readBody(this);
+    try {
+      value = bodyReader === null ? this.readValue(0) : bodyReader.readBody(this);
     } catch (error) {
       value = this.repeatWithTargets(error, start, () => this.readValue(0));
     }
@@ -153,7 +154,7 @@ export class Decoder extends ByteReader {
   }
 
   /** @param {Shape} shape @param {number} start @param {number} depth */
- readObject(shape, start, depth) {
+  readObject(shape, start, depth) {
     if (shape.read !== null && this.targets === null) return shape.read(this, depth);
     if (++shape.useCount === USES_BEFORE_COMPILATION) shape.read = compileShape(shape.keys);
     return this.readProperties(this.addTarget(start, {}), shape.keys, depth);

@@ -63,9 +63,9 @@ export class Code {
   object = null;
   /** @type {(Function | undefined)[]} */
   handlers = [];
- readsSender = true;
- /** @type {BodyReader | null} Null if onMessage may read the whole body. */
- bodyReader = null;
+  readsSender = true;
+  /** @type {BodyReader | null} Null if onMessage may read the whole body. */
+  bodyReader = null;
   /** @type {Map<object, boolean> | undefined} */
   moduleObjects = undefined;
   /** @type {ConstantTable | null} */

@@ -60,7 +60,7 @@ function decodeBody(input, start, end, bodyReader) {
 /** @type {(slot: Slot, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => void} */
 export function runMessages(slot, input, position, runCount, firstOffset, endTick) {
   const { object, handlers, bodyReader, readsSender } = slot.definition.code;
- const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
+  const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
   const { view } = input;
   for (let index = 0; index < runCount; index++) {
     beginStep(DECODE);

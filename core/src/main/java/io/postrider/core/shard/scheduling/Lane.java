@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
     // On saturated cores a batch takes 40 ms or more, so these also limit the rate. See journal/peer-throughput.md.
- private static final int MAX_RUNS_PER_PRIORITY = 48 << 10;
+    private static final int MAX_RUNS_PER_PRIORITY = 48 << 10;
     private static final int MAX_BYTES_PER_PRIORITY = 6 << 20;
     private static final int MIN_TASKS_PER_PRIORITY = 16;
     private static final int MAX_TASKS_PER_PRIORITY = 8 << 10;

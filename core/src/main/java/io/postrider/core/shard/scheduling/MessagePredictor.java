@@ -1,6 +1,5 @@
 package io.postrider.core.shard.scheduling;
 
-import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.shard.term.EntryBuffer;
@@ -27,8 +26,6 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
 
     /** The barrier of a mailbox that is added now. The term's first entry may add failover events. */
     private long absentMailboxBarrier = 1;
-    /** The barrier of all mailboxes. A saturated shard predicts nothing, because the extra pass would lower its throughput. */
-    private long shardBarrier;
 
     public MessagePredictor(Leadership leadership, HandlerScheduler scheduler) {
         this.leadership = leadership;
@@ -40,10 +37,7 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
     public @Nullable Command predictCommand(Command command) {
         switch (command) {
             case Command.AppendRuns append -> {
-                if (!scheduler.isSaturated()) {
-                    return predictRuns(append);
-                }
-                shardBarrier = leadership.entries.getStartedEntryCount();
+                return predictRuns(append);
             }
             case Command.ApplyOperation apply ->
                 apply.group().items().forEach(item -> suspendPredictions(item.mailboxId()));
@@ -62,7 +56,7 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
 
     /** Returns false only if all unapplied messages of the mailbox are predicted, and thus known to the scheduler. */
     public boolean isSuspended(Mailbox mailbox) {
-        return Math.max(shardBarrier, mailbox.predictionBarrier) > leadership.entries.getAppliedEntryCount();
+        return mailbox.predictionBarrier > leadership.entries.getAppliedEntryCount();
     }
 
     /** Predicts nothing for the mailbox until the commands proposed so far have applied. */
@@ -96,10 +90,6 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
     public void onPredictionFailed(Mailbox mailbox) {
         mailbox.discardPredictions();
         suspendPredictions(mailbox);
-        for (Group group : mailbox.groups) {
-            // Another message may get that offset.
-            group.failedOffset = Group.NONE;
-        }
     }
 
     private @Nullable Command predictRuns(Command.AppendRuns append) {
