@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 public interface ShardService extends StateMachine {
     int HANDOVER_MS = 500;
 
+    /** The time after which a leader that has not transferred its leadership ends the handover. */
+    int HANDOVER_TIMEOUT_MS = 1500;
+
     /** Called once, before any other method. */
     void start(ReplicatedLog log);
 

@@ -44,6 +44,10 @@ public final class NodeLauncher {
                 Stream.concat(inherited, jvmOptions.stream()).toList()));
         command.addAll(List.of(
                 "-cp", System.getProperty("java.class.path"), NodeMain.class.getName(), options.formatArgument()));
+        if (share.isSecondary()) {
+            // Its start and its exit would otherwise take half of the core from the primary node.
+            command.addAll(0, List.of("nice", "-n", "10"));
+        }
         return command;
     }
 

@@ -96,7 +96,7 @@ final class CommitTimer {
     /** Gradually lowers the age limit before a planned transfer, because the successor must repeat all uncommitted runs. */
     private long getHandoverAdvanceMs(long nowMs) {
         Long startMs = leadership.handoverStartMs;
-        if (startMs == null || nowMs - startMs > 2 * ShardService.HANDOVER_MS) {
+        if (startMs == null || nowMs - startMs > ShardService.HANDOVER_TIMEOUT_MS) {
             return 0;
         }
         return Math.max(0, settings.commitAgeMs() - HANDOVER_AGE_MS)

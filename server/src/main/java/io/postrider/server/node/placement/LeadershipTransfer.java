@@ -109,7 +109,8 @@ public final class LeadershipTransfer {
         if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
             offerLeadership(
                     loop.getAddresses().resolveNode(target.node()),
-                    new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs(), ownDelay.highMs()));
+                    new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs(), ownDelay.highMs()),
+                    isFirstOffer && warmUpMs <= ShardService.HANDOVER_MS);
         }
     }
 
@@ -132,15 +133,24 @@ public final class LeadershipTransfer {
         return report == null ? 0 : report.totals().acceptedMessages();
     }
 
-    private void offerLeadership(NodeInfo target, ClusterRequest.OfferLeadership offer) {
+    /** With {@code startsHandover}, this leader commits its runs while the target starts its worker. */
+    private void offerLeadership(NodeInfo target, ClusterRequest.OfferLeadership offer, boolean startsHandover) {
         Router router = loop.getRouter();
+        Stopwatch offerAge = new Stopwatch(router.getLoop());
+        if (startsHandover) {
+            shard.prepareHandover();
+        }
         pendingOffer = router.callNode(target, replica.getShardId(), offer, OFFER_TIMEOUT_MS, response -> {
             if (!(response instanceof Response.Done) || !isTargetWarm()) {
                 scheduleNextOffer();
             } else if (isRateAbove(MIN_HANDOVER_MESSAGES_PER_SECOND)) {
-                shard.prepareHandover();
-                pendingOffer = router.getLoop()
-                        .schedule(ShardService.HANDOVER_MS, TimeUnit.MILLISECONDS, () -> startTransfer(target));
+                long delayMs = ShardService.HANDOVER_MS;
+                if (startsHandover && offerAge.getElapsedMs() < ShardService.HANDOVER_TIMEOUT_MS) {
+                    delayMs = Math.max(0, delayMs - offerAge.getElapsedMs());
+                } else {
+                    shard.prepareHandover();
+                }
+                pendingOffer = router.getLoop().schedule(delayMs, TimeUnit.MILLISECONDS, () -> startTransfer(target));
             } else {
                 startTransfer(target);
             }
