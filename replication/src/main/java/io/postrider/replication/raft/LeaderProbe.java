@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderProbe {
     private static final int MIN_TIMEOUT_MS = 200;
+
+    /** Callers may ping for another reason, and a shorter pause must not cause a failover then. */
+    private static final int MIN_FAILOVER_SILENCE_MS = 340;
+
     private static final int ROUND_TRIPS_PER_TIMEOUT = 3;
 
     /** The timeout passes in steps, so that a pause of this process does not count against the leader. */
@@ -27,25 +31,29 @@ final class LeaderProbe {
 
     private @Nullable Cancellable timer;
     private long earliestStartNanos;
+    private long heardNanos;
     private int timeoutMs = MIN_TIMEOUT_MS;
 
     LeaderProbe(EventLoop loop, Runnable requestSender, Runnable onTimeout) {
         this.loop = loop;
         this.requestSender = requestSender;
         this.onTimeout = onTimeout;
-        earliestStartNanos = loop.getNanoTime() + TAKEOVER_NANOS;
+        heardNanos = loop.getNanoTime();
+        earliestStartNanos = heardNanos + TAKEOVER_NANOS;
     }
 
     /** {@code roundTripMs} is a decaying maximum, which includes the recent pauses of both nodes. */
     void onLeaderHeard(int roundTripMs) {
         stop();
+        heardNanos = loop.getNanoTime();
         timeoutMs = Math.max(MIN_TIMEOUT_MS, ROUND_TRIPS_PER_TIMEOUT * roundTripMs);
         earliestStartNanos += Math.max(0, loop.getNanoTime() + MIN_SILENCE_NANOS - earliestStartNanos);
     }
 
     void start() {
         if (timer == null && loop.getNanoTime() - earliestStartNanos >= 0) {
-            runStep(STEP_COUNT);
+            long silenceMs = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - heardNanos);
+            runStep(STEP_COUNT, Math.max(timeoutMs, MIN_FAILOVER_SILENCE_MS - silenceMs) / STEP_COUNT);
         }
     }
 
@@ -60,12 +68,12 @@ final class LeaderProbe {
         }
     }
 
-    private void runStep(int remainingCount) {
+    private void runStep(int remainingCount, long stepMs) {
         if (remainingCount == 0) {
             onTimeout.run();
         } else {
             requestSender.run();
-            timer = loop.schedule(timeoutMs / STEP_COUNT, TimeUnit.MILLISECONDS, () -> runStep(remainingCount - 1));
+            timer = loop.schedule(stepMs, TimeUnit.MILLISECONDS, () -> runStep(remainingCount - 1, stepMs));
         }
     }
 }
