@@ -35,6 +35,11 @@ public final class Diagnostics {
         lastLogId = counters.lastLogId();
     }
 
+    void skipIdsTo(long id) {
+        lastDeadLetterId = id;
+        lastLogId = id;
+    }
+
     Counters getCounters() {
         return new Counters(lastDeadLetterId, lastLogId);
     }

@@ -23,7 +23,7 @@ public final class Mailbox extends MailboxHotFields {
     public long epoch = 1;
 
     public List<Subscription> subscriptions = List.of();
-    public ReaderOffsets readerOffsets = ReaderOffsets.IDENTITY;
+
     /** The first move is in progress and has the id {@link #moveId}. */
     public List<PendingMove> moves = List.of();
 
@@ -158,10 +158,13 @@ public final class Mailbox extends MailboxHotFields {
         return true;
     }
 
-    /** Skips the offsets and channel ids that clients may hold from the entries that a forced recovery has lost. */
+    /** Skips the offsets and ids that clients may hold from the entries that a forced recovery has lost. */
     public void skipLostIdentifiers() {
         readerOffsets = readerOffsets.addRecovery(inbox.getNextOffset());
         lastChannelId += RECOVERY_CHANNEL_ID_GAP;
+        if (diagnostics != null) {
+            diagnostics.skipIdsTo(readerOffsets.getTotalGap());
+        }
     }
 
     /** Releases the events that every cursor has passed. */
@@ -196,7 +199,8 @@ public final class Mailbox extends MailboxHotFields {
 
     public Diagnostics getOrCreateDiagnostics() {
         if (diagnostics == null) {
-            diagnostics = new Diagnostics(new Diagnostics.Counters(0, 0));
+            diagnostics =
+                    new Diagnostics(new Diagnostics.Counters(readerOffsets.getTotalGap(), readerOffsets.getTotalGap()));
         }
         return diagnostics;
     }

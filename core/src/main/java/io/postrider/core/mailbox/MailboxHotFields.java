@@ -21,6 +21,7 @@ public abstract class MailboxHotFields extends MailboxExecution {
 
     public Group[] groups = NO_GROUPS;
     public boolean deleting;
+    public ReaderOffsets readerOffsets = ReaderOffsets.IDENTITY;
     public @Nullable Diagnostics diagnostics;
 
     /** Whether a group has yet to commit an attach, replace or detach handler. */
@@ -145,10 +146,8 @@ public abstract class MailboxHotFields extends MailboxExecution {
     }
 
     /** A named sender's last sequence stays, because its next instance would otherwise send everything again. */
-    final void expireChannel(Channel channel, boolean keepsNumbering) {
-        if (!keepsNumbering
-                || channel.sender.identity().kind() != SenderIdentity.Kind.NAMED
-                || channel.getLastSequence() == 0) {
+    public final void expireChannel(Channel channel, boolean keepsNumbering) {
+        if (!keepsNumbering || channel.sender.identity().kind() != SenderIdentity.Kind.NAMED) {
             removeChannel(channel.id);
         } else if (!channel.closed) {
             channel.closed = true;

@@ -3,7 +3,7 @@ package io.postrider.core.mailbox;
 import java.util.List;
 
 /**
- * Converts between the offsets of an inbox and those that subscribers see. After a forced recovery the inbox uses lost
+ * Converts between the offsets of an inbox and those that handlers and clients see. After a forced recovery the inbox uses lost
  * offsets again, which a reader may have passed, so the readers' offsets jump there.
  *
  * @param recoveryOffsets the end of the inbox at each recovery
@@ -17,12 +17,26 @@ public record ReaderOffsets(List<Long> recoveryOffsets) {
         return new ReaderOffsets(ImmutableLists.append(recoveryOffsets, endOffset));
     }
 
+    long getTotalGap() {
+        return recoveryOffsets.size() * GAP;
+    }
+
+    /** Returns the inbox offset of the first jump after {@code inboxOffset}, or {@code Long.MAX_VALUE}. */
+    public long findNextJump(long inboxOffset) {
+        int count = countJumps(inboxOffset);
+        return count < recoveryOffsets.size() ? recoveryOffsets.get(count) : Long.MAX_VALUE;
+    }
+
     public long toReaderOffset(long inboxOffset) {
+        return inboxOffset + countJumps(inboxOffset) * GAP;
+    }
+
+    private int countJumps(long inboxOffset) {
         int count = 0;
         while (count < recoveryOffsets.size() && recoveryOffsets.get(count) <= inboxOffset) {
             count++;
         }
-        return inboxOffset + count * GAP;
+        return count;
     }
 
     /** Maps an offset inside a gap to the first event after that gap. */

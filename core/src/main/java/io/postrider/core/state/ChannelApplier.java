@@ -10,6 +10,7 @@ import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -51,21 +52,35 @@ final class ChannelApplier {
 
     private static @Nullable Failure checkReopening(Channel channel, SenderIdentity sender) {
         SenderIdentity current = channel.sender.identity();
-        if (current.generation() > sender.generation() && !channel.isExpired()) {
+        // A device can claim any generation, so an operator must be able to reset its expired channel.
+        boolean mayReset =
+                channel.isExpired() && Ownership.isOperator(sender.owner()) && !Ownership.isOperator(current.owner());
+        if (current.generation() > sender.generation() && !mayReset) {
             return new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again");
         }
-        // An operator's test under the name of a device must not lock that device out.
-        return current.generation() == sender.generation() || current.owner().equals(Principal.OPERATOR_NAME)
+        return current.generation() == sender.generation() || mayTakeFromOperator(channel, sender)
                 ? Ownership.checkInstance(current, sender)
                 : Ownership.checkAccess("sender", sender.name(), current.owner(), sender.owner());
     }
 
+    /** An operator's finished test under the name of a device must not lock that device out. */
+    private static boolean mayTakeFromOperator(Channel channel, SenderIdentity sender) {
+        return channel.sender.owner().equals(Principal.OPERATOR_NAME)
+                && (channel.closed || sender.owner().equals(DeviceToken.SHARED.name()));
+    }
+
     static OperationResult closeChannel(Mailbox mailbox, Operation.CloseChannel close) {
         Channel channel = mailbox.channels.findById(close.channelId());
-        if (channel == null || channel.sender.identity().kind() == SenderIdentity.Kind.NAMED) {
+        if (channel == null) {
             return OperationResult.COMPLETED;
         }
         SenderIdentity sender = channel.sender.identity();
+        if (sender.kind() == SenderIdentity.Kind.NAMED) {
+            if (sender.owner().equals(Principal.OPERATOR_NAME) && close.owner().equals(sender.owner())) {
+                mailbox.expireChannel(channel, true);
+            }
+            return OperationResult.COMPLETED;
+        }
         if (!Ownership.isOperator(close.owner()) && !close.owner().equals(sender.owner())) {
             return Ownership.createRefusal("sender", sender.name(), sender.owner(), close.owner());
         }

@@ -67,10 +67,10 @@ final class CommitApplier {
         switch (command) {
             case Command.Commit commit -> applyCommit(group, commit);
             case Command.SkipMessage skip ->
-                GroupLifecycle.skipMessage(group, new HandlerError(group.cursor, skip.message(), skip.stack()));
+                GroupLifecycle.skipMessage(group, Failures.createError(group, skip.message(), skip.stack()));
             case Command.FailRun failure -> {
                 if (failure.handler() == null || failure.handler() == GroupLifecycle.getDueHandler(group)) {
-                    applyFailure(group, new HandlerError(group.cursor, failure.message(), failure.stack()));
+                    applyFailure(group, Failures.createError(group, failure.message(), failure.stack()));
                 }
             }
         }

@@ -55,7 +55,10 @@ final class DeadLetterApplier {
                         Arrays.copyOfRange(record, bodyStart, record.length));
                 Route route = mailbox.getOrCreateOutbox()
                         .add(
-                                Math.min(letter.error().offset(), mailbox.inbox.getNextOffset() - 1),
+                                Math.min(
+                                        mailbox.readerOffsets.toInboxOffset(
+                                                letter.error().offset()),
+                                        mailbox.inbox.getNextOffset() - 1),
                                 letter.group(),
                                 send);
                 state.listener.onSendQueued(mailbox, Objects.requireNonNull(route));

@@ -13,6 +13,11 @@ import java.util.Objects;
 public final class Failures {
     private Failures() {}
 
+    /** Returns the error of the run at the cursor of {@code group}. */
+    static HandlerError createError(Group group, String message, String stack) {
+        return new HandlerError(group.mailbox.readerOffsets.toReaderOffset(group.cursor), message, stack);
+    }
+
     public static Failure describeSuspension(Group group) {
         HandlerError error = Objects.requireNonNull(group.error);
         return new Failure(

@@ -150,7 +150,9 @@ final class OutboxApplier {
                         subject,
                         record,
                         new HandlerError(
-                                Math.max(0, entry.causeOffset()), failure.code() + ": " + failure.message(), ""),
+                                mailbox.readerOffsets.toReaderOffset(Math.max(0, entry.causeOffset())),
+                                failure.code() + ": " + failure.message(),
+                                ""),
                         record != null && failure.pending());
     }
 }

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChannelApplierTest {
     private final ShardFixture shard = new ShardFixture(10);
@@ -61,6 +62,38 @@ class ChannelApplierTest {
                             new Operation.OpenChannel(new SenderIdentity(SenderIdentity.Kind.NAMED, "device", 2, ""))))
                     .isEqualTo(new OperationResult.ChannelState(2, 2, expectedSequence));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiredChannelStillFencesOlderInstances(boolean hasMessage) {
+        int channelId =
+                ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 3, "device")).channelId();
+        if (hasMessage) {
+            assertThat(appendMessage(channelId, "device")).isEmpty();
+        }
+        for (int minute = 0; minute < 2 * Limits.DEFAULT.idleChannelMinutes(); minute++) {
+            shard.apply(new Command.Sweep(Sweeper.getBucket(1)));
+        }
+
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "device"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 1, "operator"))
+                .isInstanceOf(OperationResult.ChannelState.class);
+    }
+
+    @Test
+    void issuedTokenGetsASenderNameOfTheOperatorOnlyAfterItIsClosed() {
+        int channelId =
+                ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 1, "operator")).channelId();
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "gateway"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        assertThat(appendMessage(channelId, "")).isEmpty();
+
+        shard.execute(1, new Operation.CloseChannel(channelId, "operator"));
+
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "gateway"))
+                .isEqualTo(new OperationResult.ChannelState(channelId + 1, 2, 1));
     }
 
     @Test

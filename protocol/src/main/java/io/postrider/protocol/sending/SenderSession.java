@@ -111,15 +111,10 @@ public final class SenderSession {
         return context.operations.executeByName(mailbox, 0, RequestId.NONE, operation, callback);
     }
 
-    /** Discards unacknowledged messages, and releases the state of an unnamed sender in its mailboxes. */
+    /** Discards unacknowledged messages, and releases the channels of an unnamed sender or the name of an operator's. */
     public Cancellable close(Runnable onClosed) {
         context.namedSessions.remove(getIdentity().name(), this);
-        List<SendChannel> closingChannels = List.copyOf(channels);
-        if (isNamed()) {
-            closingChannels.forEach(SendChannel::cancel);
-            return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
-        }
-        return new ChannelRelease(context.loop, closingChannels, onClosed);
+        return new ChannelRelease(context.loop, List.copyOf(channels), onClosed);
     }
 
     Operation.OpenChannel getOpenOperation() {

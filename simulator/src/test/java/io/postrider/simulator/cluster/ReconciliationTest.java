@@ -11,6 +11,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
@@ -86,6 +87,35 @@ class ReconciliationTest {
         fixture.await(reader.acknowledge(lostOffset));
         fixture.runFor(3000);
         assertThat(fixture.await(reader.poll(60_000))).hasSize(15).allMatch(message -> message.offset() > lostOffset);
+    }
+
+    @Test
+    void logReaderSkipsNoLineAndHandlersSeeTheOffsetsOfSubscribers() {
+        Subscription reader = fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.Log(
+                        Long.toString(run.getInvocation().message().offset())));
+            }
+        });
+        List<LogLine> lostLines = new ArrayList<>();
+        loseChanges(() -> lostLines.addAll(sendAndReadLog(0)), sourceShardId);
+        sendMessages(1);
+
+        List<LogLine> lines = sendAndReadLog(lostLines.getLast().id());
+
+        assertThat(lines)
+                .hasSize(2)
+                .map(line -> Long.parseLong(line.text()))
+                .isEqualTo(fixture.await(reader.poll(60_000)).stream()
+                        .map(Message::offset)
+                        .toList());
+    }
+
+    private List<LogLine> sendAndReadLog(long afterId) {
+        sendMessages(1);
+        fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
+        return fixture.await(fixture.getOperator().readLog(NAME, afterId, 0));
     }
 
     /** Completes {@code saved} when the sequence {@code count} is acknowledged. */

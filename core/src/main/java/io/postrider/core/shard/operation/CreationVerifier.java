@@ -33,7 +33,10 @@ final class CreationVerifier {
             specHash = SpecHash.computeHash(creation.groups(), creation.controller(), leadership.context.getLimits());
         }
         boolean isEmpty = creation.groups().isEmpty() && creation.controller() == null;
-        String difference = isEmpty || specHash == mailbox.specHash ? null : findDifference(mailbox, creation);
+        // Format 1 did not record the spec, and a script that changed the groups after the creation must still rerun.
+        String difference = isEmpty || mailbox.specHash == 0 || specHash == mailbox.specHash
+                ? null
+                : findDifference(mailbox, creation);
         return difference == null
                 ? OperationResult.COMPLETED
                 : new Failure(ErrorCode.GROUP_CONFLICT, "mailbox '" + mailbox.name + "' exists, but " + difference);

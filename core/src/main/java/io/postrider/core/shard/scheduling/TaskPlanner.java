@@ -68,7 +68,8 @@ final class TaskPlanner {
         }
         for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
-                return addMessageTask(group, endOffset);
+                return addMessageTask(
+                        group, Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)));
             }
             Event event = inbox.readEvent(group.executedOffset);
             if (event.kind() == Handler.TIMER) {
@@ -212,7 +213,7 @@ final class TaskPlanner {
         task.handler = handler;
         task.runCount = runCount;
         task.recordPosition = 0;
-        task.firstOffset = group.executedOffset;
+        task.firstOffset = group.mailbox.readerOffsets.toReaderOffset(group.executedOffset);
         task.mustCommit = mustCommit;
         return task;
     }
