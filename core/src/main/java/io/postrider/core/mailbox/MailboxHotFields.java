@@ -100,8 +100,11 @@ public abstract class MailboxHotFields extends MailboxExecution {
     @Override
     public final void discardPredictions() {
         // Another message may get that offset. A run can also fail after its message was discarded.
-for (Group group : groups) { group.failedOffset = Group.NONE; }
-if (hasPredictions()) { super.discardPredictions();
+        for (Group group : groups) {
+            group.failedOffset = Group.NONE;
+        }
+        if (hasPredictions()) {
+            super.discardPredictions();
             selectedPredictedCount = 0;
             channels.asList().forEach(channel -> channel.unselectedPredictedCount = 0);
         }

@@ -13,6 +13,9 @@ const PRIVATE_FIELDS = Symbol.for('postrider.private');
 const MAX_HIDDEN_ERROR_KEYS = 31;
 const setStack = Object.getOwnPropertyDescriptor(new Error(), 'stack')?.set;
 
+/** Listing the keys of a typed array creates a string for each element. */
+const MAX_LISTED_VIEW_LENGTH = 1024;
+
 const BUILT_IN_PROTOTYPES = new Set([
   null,
   ...[Object, Array, Map, Set, Date, ...BINARY_TYPES, ...ERROR_TYPES].map((type) => type.prototype),
@@ -139,16 +142,26 @@ export class BriefcaseEncoder extends Encoder {
     });
   }
 
+  /**
+   * For a long typed array, only the names in the source text are tried. A Proxy in the prototype chain could observe all
+   * assignments, but V8 then runs every element store in its runtime. See journal/peer-throughput.md.
+   * @param {object} array @param {object} base
+   */
+  mayHaveNamedProperty(array, base) {
+    if (Reflect.get(array, 'length') <= MAX_LISTED_VIEW_LENGTH) return true;
+    if (irregularObjects.has(array) || Object.getPrototypeOf(array) !== base) return true;
+    const { code } = this.definition;
+    code.names ??= [...new Set(code.source.match(/(?!\d)[\w$\u0080-\uffff]+/g))];
+    return code.names.some((name) => Object.hasOwn(array, name));
+  }
+
   /** Returns the keys that the content of `object` omits. @param {object} object @param {object | null} base */
   listNamedKeys(object, base) {
     if (base === Object.prototype || base === null) return [];
     const isTypedArray = ArrayBuffer.isView(object) && base !== DataView.prototype;
 
-    // The fields of a subclass are defined without an assignment.
-    if (
-      isTypedArray ? !irregularObjects.has(object) && Object.getPrototypeOf(object) === base : object instanceof Error
-    )
-      return [];
+    if (object instanceof Error) return [];
+    if (isTypedArray && !this.mayHaveNamedProperty(object, base)) return [];
     const keys = Object.keys(object);
     return isTypedArray || Array.isArray(object)
       ? keys.slice(keys.findLastIndex((key) => parseIndex(key) >= 0) + 1)

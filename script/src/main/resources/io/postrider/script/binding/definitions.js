@@ -63,6 +63,8 @@ export class Code {
   object = null;
   /** @type {(Function | undefined)[]} */
   handlers = [];
+  /** @type {string[] | null} The identifiers and words of the source text, once a commit has needed them. */
+  names = null;
   readsSender = true;
   /** @type {BodyReader | null} Null if onMessage may read the whole body. */
   bodyReader = null;

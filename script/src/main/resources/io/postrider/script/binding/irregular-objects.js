@@ -1,9 +1,8 @@
-// Records the objects whose properties a commit must inspect one by one. That is too slow for all objects, and listing the
-// keys of a typed array creates a string for each element.
+// Records the objects whose properties a commit must inspect one by one. That is too slow for all objects.
 import { replaceMembers } from './collections.js';
 import { isObject } from './format.js';
 
-/** @type {WeakSet<object>} The objects with explicitly defined properties, and the typed arrays with named ones. */
+/** @type {WeakSet<object>} The objects with explicitly defined properties. */
 export const irregularObjects = new WeakSet();
 
 /** @param {unknown} value */
@@ -39,15 +38,4 @@ export function trackIrregularObjects() {
   for (const name of ['__defineGetter__', '__defineSetter__'])
     observeCalls(Object.prototype, name, (receiver) => receiver);
   observeCalls(Object, 'create', (_, values, result) => values[1] && result);
-  // Only the assignment of a new named property searches a typed array's prototypes to their end.
-  const observer = new Proxy(
-    {},
-    {
-      set(target, key, value, receiver) {
-        markIrregular(receiver);
-        return Reflect.set(target, key, value, receiver);
-      },
-    },
-  );
-  Object.setPrototypeOf(Object.getPrototypeOf(Uint8Array.prototype), observer);
 }
