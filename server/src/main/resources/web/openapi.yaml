@@ -301,7 +301,8 @@ components:
         lastSequence: { type: integer }
         generation: { type: integer }
         channelId: { type: string, description: Names the channel in queries. }
-        clientId: { type: string, description: An unused id. A client that answers queries keeps the first that it gets. }
+        clientId:
+          { type: string, description: An unused id. A client that answers queries keeps the first that it gets. }
     Queries:
       type: object
       required: [queries]
