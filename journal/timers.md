@@ -8,7 +8,7 @@ round trip, because only committed state said whether it was superseded.
 
 ## Options
 
-Only the chosen ones were built.
+The rejected ones were not built.
 
 | Question | Option | Verdict |
 |---|---|---|
@@ -19,13 +19,22 @@ Only the chosen ones were built.
 | An expiration | No event; the leader remembers a position | Rejected: attempts, suspension, reads and waits all rest on offsets. |
 | | One tick event with a time | Chosen. It needs no generation, and covers any number of timers. |
 | Downtime of all replicas | Measure it with the wall clock | Rejected: a wrong clock after a reboot would expire timers early. It is not counted. |
-| Relays | Ask the mailboxes upstream before a tick | Chosen. A hub puts all its sources upstream of each destination, so queries beyond 16 draw on a budget of the shard. Waiting for that budget would make every alarm late, so a round without it is cut short. |
-| HTTP nodes | A fixed grace period for HTTP senders | Rejected: every alarm would be 6 s late. |
-| | Log each channel's node when it changes, and ping it before a tick | Chosen. It survives moves and failovers, and the shard shares the pings. |
-| Following a move | Wait for every recent sender | Rejected: an idle one would stop repeating timers after each move. |
-| | Ask the previous shard which senders it has redirected | Chosen. The fixed hold fell from 1 s to 250 ms. |
-| A silence that ends during a hold | The age of a batch | Rejected: a frame can wait in a socket or be repeated, and then looks newer than it is. |
-| | The sender extrapolates the leader's clock from the last response | Chosen. The bound can only be too early, which causes no false alarm. |
+| Delays outside the owner | Ping HTTP nodes, and ask previous shards whom they redirected | Built first, and removed in e17251e. It missed lost frames, load balancers, and a Python sender that stalled behind another mailbox. |
+| | A watermark in each batch | Rejected: an idle client sends no batch, and does not know where its mailboxes have moved. It would need heartbeats to every shard. |
+| | The client polls one shard, through which owners ask for its last sequences | Chosen. It needs no clock, ignores moves, and costs nothing until a timer is due. The price: a dead client delays alarms by up to 6 s, and timers depend on that shard. |
+| Relays | Subtract the delays that mailboxes upstream report | Built first, and removed in e17251e. A message could pass between two samples, and the wall clock aged backlogs. |
+| | A barrier through acceptance, handling and delivery, in the direction of the messages | Chosen. A hub awaits its sources once for all destinations. Other queries beyond 16 draw on a budget; waiting for it would stop the timers of a mesh, so a round without it is cut short. |
+| A silence that ends while timers wait | Tick ahead of the message | Built first, and removed in e17251e. It is safe only for a mailbox's only sender. |
+| | Event time: timers count from the send time of their message | Rejected, see below. |
+| | Refuse the message until the regular tick | Chosen. Only a message after a pause as long as the mailbox's shortest timeout is refused, so one dead client does not stop a hub. |
+| The end of that silence | The age of a batch | Rejected: a frame can wait in a socket or be repeated, and then looks newer than it is. |
+| | The sender extrapolates the leader's clock from a response | Chosen. The bound can only be too early, which causes no false alarm. |
+
+### Why a silence inside an outage is undecidable
+
+Take an outage from 0 to 10 s and a watchdog of 2 s. One device sends at 1 s, hangs, and sends at 4 s. Another is healthy: it sends at 1 s, waits 3 s for the
+acknowledgement or a reply, and sends at 4 s. Without the outage only the first alarms. With it, their messages and send times are equal.
+Event time would also expire the deadline of a request before the request had left.
 
 ## Measurements
 
@@ -51,13 +60,13 @@ A period above the commit age still costs one commit per expiration.
 - A hold of twice the delay was too short, because a sender repeats a lost frame after 1.5 s.
 - A move's hold took its limit from the watermark that the previous hold kept back, so a moving mailbox never alarmed.
 - A new leader without mailboxes needed no hold, until its last mailbox had just moved away and senders still looked for it there.
+- The clock seemed to continue through a failover, but a follower applies the last entry only after the election, so it lost the outage.
+- A failover repeats uncommitted resets, which restarted a silence that had nearly reached its timeout.
+- The gap between two sends is not always a silence: a synchronous sender has one in every outage. `StallDetector` excludes it.
 
 ## Limits
 
-- An isolation of under 100 ms that loses a sender's frames is not seen: 1 of 70 random seeds had false alarms after one. The random test
-  therefore leaves the links of clients intact.
-- Only the last HTTP node of a mailbox's newest 1,024 channels is checked. A shard remembers 16,384 redirects.
-- A relay's backlog is aged by the wall clock.
-- A silence inside an outage is not detected, because messages carry no send time.
+[The guarantees](../docs/guarantees.md#timers) list the conditions. The budget for meshes and the loss of a silence at a shared relay are matters of cost, and not undecidable.
+
 - Timers wait for as long as senders are refused, and repeating ones are merged during each hold.
 - After an expiration fails, the others of its tick run one per task.

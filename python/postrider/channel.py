@@ -39,10 +39,11 @@ class Channel:
         # The index of the message that ended each, the duration and the end.
         self._silences: list[tuple[int, float, float]] = []
 
-    def add_body(self, text: str) -> None:
+    def add_body(self, text: str, stall_time: float) -> None:
+        """`stall_time` is when the application last waited for the cluster, which is no silence of its own."""
         now = time.monotonic()
         if now - self._send_time >= _MIN_SILENCE_SECONDS and len(self._silences) < _MAX_SILENCE_COUNT:
-            duration = min(now - self._send_time, _MAX_SILENCE_SECONDS)
+            duration = min(now - max(self._send_time, stall_time), _MAX_SILENCE_SECONDS)
             self._silences.append((self.acknowledged_count + len(self.bodies), duration, now))
         self._send_time = now
         self.bodies.append(text)

@@ -1,6 +1,7 @@
 """A named sender that batches, retries and keeps each message until it is acknowledged."""
 
 import json
+import math
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -14,6 +15,7 @@ from .shutdown import register_close, unregister_close
 from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
+_MIN_STALL_SECONDS = 0.1
 
 
 class Sender:
@@ -35,6 +37,7 @@ class Sender:
         self._reporter: SequenceReporter | None = None
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
         self._is_closed = False
+        self._stall_time = -math.inf
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
         register_close(self.close)
@@ -105,7 +108,7 @@ class Sender:
                 if not block:
                     return False
                 self._wait_until(channel, lambda: channel.buffered_bytes < _MAX_BUFFER_BYTES, time.monotonic())
-            channel.add_body(text)
+            channel.add_body(text, self._stall_time)
             if not channel.is_scheduled:
                 self._schedule_channel(channel)
         return True
@@ -147,7 +150,11 @@ class Sender:
                     f"no progress for mailbox {channel.mailbox!r} in {timeout_seconds} s; last error: {channel.error}"
                 )
                 raise PostriderError("TIMEOUT", message, retryable=True, outcome="unknown")
-            self._progress.wait(remaining_seconds)
+            wait_time = time.monotonic()
+            self._progress.wait(min(remaining_seconds, _MIN_STALL_SECONDS))
+            # A late wake-up follows a pause of this process, which is a silence.
+            if start_time + _MIN_STALL_SECONDS <= time.monotonic() < wait_time + 2 * _MIN_STALL_SECONDS:
+                self._stall_time = time.monotonic()
 
     def _run_queue(self, queue: SendQueue) -> None:
         pool = self._pool

@@ -14,6 +14,8 @@ class Proxy:
         self._upload_bytes_per_second = upload_bytes_per_second
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets = [self._listener]
+        self.forwarding = threading.Event()
+        self.forwarding.set()
         self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
@@ -29,11 +31,11 @@ class Proxy:
                 node = socket.create_connection((self._node_url.hostname, self._node_url.port or 0))
                 self._sockets += [client, node]
                 for arguments in [(client, node, self._upload_bytes_per_second), (node, client, math.inf)]:
-                    threading.Thread(target=_forward_bytes, args=arguments, daemon=True).start()
+                    threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
 
-
-def _forward_bytes(source: socket.socket, destination: socket.socket, bytes_per_second: float) -> None:
-    with suppress(OSError):
-        while data := source.recv(4096):
-            time.sleep(len(data) / bytes_per_second)
-            destination.sendall(data)
+    def _forward_bytes(self, source: socket.socket, destination: socket.socket, bytes_per_second: float) -> None:
+        with suppress(OSError):
+            while data := source.recv(4096):
+                time.sleep(len(data) / bytes_per_second)
+                self.forwarding.wait()
+                destination.sendall(data)

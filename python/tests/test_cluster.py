@@ -112,6 +112,25 @@ class ClusterTest(ClientTestCase):
             sender.flush()
             self.assertEqual(sender.get_last_sequence("python/mixed"), 400)
 
+    def test_watchdog_alarms_for_a_silence_but_not_for_a_stalled_link(self) -> None:
+        link = Proxy(self.client.get_node_url())
+        self.addCleanup(link.close)
+        alarms = self.client.open_subscription("python/alarms", "reader")
+        with postrider.Client([link.url], self.token) as client, client.open_sender("watched") as sender:
+            sender.send("python/watched", "first")
+            sender.flush()
+            link.forwarding.clear()
+            sender.send("python/watched", "delayed")
+            time.sleep(1.3)
+            link.forwarding.set()
+            sender.flush()
+
+            link.forwarding.clear()
+            time.sleep(2)
+            sender.send("python/watched", "last")
+            link.forwarding.set()
+        self.assertEqual([alarm.body for alarm in read_messages(alarms, 2)], ["delayed", "last"])
+
     def test_failure_is_reported_once(self) -> None:
         with self.client.open_sender("recovering") as sender:
             sender.send("python/mixed", "x" * (4 << 20))

@@ -19,6 +19,9 @@ public final class Mailbox extends MailboxHotFields {
     public final String name;
     public final RequestLog requests = new RequestLog();
 
+    /** The shard's clock at the last message, or 0 if this shard has accepted none. */
+    public long lastMessageClockMs;
+
     /** Increases with each move. */
     public long epoch = 1;
 

@@ -66,6 +66,7 @@ public final class MailboxAssembler {
                 : new ReaderOffsets(header.recoveryOffsets());
         mailbox.moveId = header.moveId();
         mailbox.lastMessageAtMs = header.lastMessageAtMs();
+        mailbox.lastMessageClockMs = header.lastMessageClockMs();
         mailbox.lastChannelId = header.lastChannelId();
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();

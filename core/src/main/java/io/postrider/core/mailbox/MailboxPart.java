@@ -43,7 +43,8 @@ public sealed interface MailboxPart {
             long shortestTimeoutMs,
             @Nullable ReleasedMessages released,
             long lastMessageAtMs,
-            long missedMessageCount)
+            long missedMessageCount,
+            long lastMessageClockMs)
             implements MailboxPart {}
 
     @Tag(2)

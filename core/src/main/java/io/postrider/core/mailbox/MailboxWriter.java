@@ -127,7 +127,8 @@ public final class MailboxWriter {
                 mailbox.shortestTimeoutMs,
                 mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released,
                 mailbox.lastMessageAtMs,
-                mailbox.missedMessageCount));
+                mailbox.missedMessageCount,
+                mailbox.lastMessageClockMs));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of a data shard: the replicated state, and while it leads, the services that act on that state. */
 public final class DataShard implements ShardService {
+    /** Allows for a difference in the rates of two monotonic clocks. */
+    private static final long MAX_NANOS_PER_LEADER_MS = 1_001_000;
+
     final ShardCounters counters = new ShardCounters();
     ShardState state;
 
@@ -46,7 +49,11 @@ public final class DataShard implements ShardService {
     private @Nullable Leadership leadership;
     private @Nullable ShardLeader leader;
     private long checkpointIndex;
-    private long lastAppliedNs;
+    private long lastEntryTerm;
+
+    /** A time that is not before the proposal of the last applied entry. */
+    private long lastEntryNs;
+
     private boolean hasLed;
 
     public DataShard(ShardContext context) {
@@ -66,10 +73,17 @@ public final class DataShard implements ShardService {
         EntryBuffer.Proposal proposal = attachment instanceof EntryBuffer.Proposal attached
                 ? attached
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of(), 0);
+        long previousClockMs = state.clockMs;
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
-        lastAppliedNs = context.loop().getNanoTime();
+        long nowNs = context.loop().getNanoTime();
+
+        // A follower applies a failed leader's last entries only after the election, and the clock must not lose that
+        // time.
+        long gapNs = (state.clockMs - previousClockMs + 1) * MAX_NANOS_PER_LEADER_MS;
+        lastEntryNs = term == lastEntryTerm ? lastEntryNs + Math.clamp(gapNs, 0, nowNs - lastEntryNs) : nowNs;
+        lastEntryTerm = term;
         if (attachment != null && leadership != null) {
-            leadership.entries.onEntryApplied(lastAppliedNs - proposal.proposedAtNs());
+            leadership.entries.onEntryApplied(nowNs - proposal.proposedAtNs());
         }
         if (leader != null) {
             leader.onEntryApplied();
@@ -86,7 +100,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        long idleMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - lastAppliedNs);
+        long idleMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - lastEntryNs);
         leadership = new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs);
         leader = new ShardLeader(leadership, !hasLed);
         state.listener = leader;
@@ -149,7 +163,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public SnapshotSink beginRestore() {
-        lastAppliedNs = context.loop().getNanoTime();
+        lastEntryNs = context.loop().getNanoTime();
         state.store.clear();
         state = new ShardState(context.shardId(), state.store);
         applier = new CommandApplier(state);

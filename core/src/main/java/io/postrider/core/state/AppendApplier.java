@@ -102,6 +102,7 @@ final class AppendApplier {
         destination.acceptMessage(state.timeMs, sequence, body, 0, body.length);
         destination.recordChannelChange(route.channelId);
         destination.lastMessageAtMs = state.timeMs;
+        destination.lastMessageClockMs = state.clockMs;
         state.listener.onSendDelivered(source, route, destination, body.length);
         state.listener.onMessagesAccepted(destination, 1);
         return true;
@@ -128,6 +129,7 @@ final class AppendApplier {
         if (mailbox.getSelectedSequence() != previousSequence) {
             mailbox.recordChannelChange(channelId);
             mailbox.lastMessageAtMs = state.timeMs;
+            mailbox.lastMessageClockMs = state.clockMs;
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
         checkPrediction(mailbox, startsAsPredicted && reason == null);

@@ -85,6 +85,7 @@ final class MoveApplier {
         if (mailbox != null && mailbox.isMoving(command.moveId())) {
             mailbox.clockOffsetMs += state.clockMs;
             mailbox.moveHold = command.hold();
+            mailbox.lastMessageClockMs = 0;
 
             state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);

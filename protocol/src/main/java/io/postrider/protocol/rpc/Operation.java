@@ -43,9 +43,12 @@ public sealed interface Operation {
     /**
      * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent at the first attempt, and
      * {@code destination} has accepted the resulting sends.
+     *
+     * @param maxHubSourceCount a hub with up to this many sources awaits them itself, once for all callers, and lists none
      */
     @Tag(40)
-    record AwaitForwarding(String destination, int maxUpstreamCount, long maxIdleMinutes) implements Read {}
+    record AwaitForwarding(String destination, int maxUpstreamCount, int maxHubSourceCount, long maxIdleMinutes)
+            implements Read {}
 
     /** Returns {@code Described}. */
     @Tag(5)

@@ -137,10 +137,16 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     private void measureSilence() {
         long nowMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
-        if (nowMs - lastSendMs >= DataRequest.EndedSilence.MIN_DURATION_MS && !context.reporter.isGateway) {
-            markSilence((int) Math.min(nowMs - lastSendMs, Integer.MAX_VALUE), nowMs);
+        long silenceMs = nowMs - Math.max(lastSendMs, context.stalls.lastStallMs);
+        if (silenceMs >= DataRequest.EndedSilence.MIN_DURATION_MS && !context.reporter.isGateway) {
+            markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs);
         }
         lastSendMs = nowMs;
+
+        context.stalls.lastSendMs = nowMs;
+        if (buffer.isEmpty()) {
+            context.stalls.addWaitingChannel();
+        }
     }
 
     @Override
@@ -188,6 +194,9 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     public void cancel() {
         endAttempt();
         closed = true;
+        if (session != null && !buffer.isEmpty()) {
+            context.stalls.removeWaitingChannel();
+        }
         buffer.clear();
         if (client != null) {
             context.reporter.removeChannel(this);
@@ -301,6 +310,9 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         }
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
+        if (session != null && buffer.isEmpty()) {
+            context.stalls.removeWaitingChannel();
+        }
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else if (getReadyBytes() > previousReadyBytes) {

@@ -32,6 +32,7 @@ public final class SendContext {
 
     public final BatchClock batchClock;
     final SmallBatchLimiter smallBatches;
+    final StallDetector stalls;
     final EventLoop loop;
     final ShardCaller shards;
     final Locator locator;
@@ -55,6 +56,7 @@ public final class SendContext {
         batchClock = new BatchClock(loop, isClient);
         smallBatches = new SmallBatchLimiter(loop, batchClock);
         reporter = new SequenceReporter(loop, shards);
+        stalls = new StallDetector(loop);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

@@ -2,6 +2,7 @@ package io.postrider.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Target;
 import io.postrider.server.local.LocalNode;
@@ -27,6 +28,13 @@ class PythonClientTest {
     @Test
     void packageTestsPass() throws Exception {
         createMailboxes("python/values", "python/reboot", "python/mixed");
+        String watchdog = """
+                { onMessage(message, ctx) { ctx.setTimer('silence', 1000); ctx.briefcase.body = message.body; },
+                  onTimer(name, ctx) { ctx.send('python/alarms', ctx.briefcase.body); } }""";
+        createMailboxes("python/watched", "python/alarms");
+        cluster.client
+                .attachGroup(Selector.of("python/watched"), PostriderClient.defineGroup("watchdog", watchdog))
+                .join();
         assertThat(Programs.runProgram(createRunner("test_values", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }

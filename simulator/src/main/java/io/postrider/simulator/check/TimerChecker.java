@@ -1,14 +1,18 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -20,12 +24,48 @@ final class TimerChecker extends Checker {
 
     private final Map<TimerKey, PendingTimer> timers = new LinkedHashMap<>();
 
+    private final Map<MessageKey, Acceptance> acceptances = new HashMap<>();
+    private int shardId;
+    private long term;
+
+    private record MessageKey(MailboxHistory mailbox, long offset) {}
+
+    private record Acceptance(int shardId, long term, long sendTimeMs) {}
+
     private record TimerKey(GroupHistory group, String name) {}
 
     private record PendingTimer(long earliestMs, long repeatMs) {}
 
     TimerChecker(SimulatedCluster cluster, History history) {
         super(Property.P3, cluster, history);
+    }
+
+    @Override
+    public void onCommandCommitted(int commandShardId, long commandTerm, Command command) {
+        shardId = commandShardId;
+        term = commandTerm;
+    }
+
+    @Override
+    public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
+        acceptances.put(
+                new MessageKey(acceptance.mailbox(), acceptance.record().offset()),
+                new Acceptance(shardId, term, history.getSendTimeMs(message)));
+    }
+
+    /** A run that only changes timers counts from its message's proposal, if that preceded a change of leader. */
+    private long findStartMs(GroupHistory group, Run run) {
+        ReceivedMessage message = run.getInvocation().message();
+        Acceptance acceptance =
+                message == null ? null : acceptances.get(new MessageKey(group.mailbox, message.offset()));
+        return acceptance != null
+                        && acceptance.shardId() == shardId
+                        && acceptance.term() < term
+                        && run.getEffects().stream()
+                                .allMatch(effect ->
+                                        effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer)
+                ? acceptance.sendTimeMs()
+                : run.getStartMs();
     }
 
     @Override
@@ -38,7 +78,8 @@ final class TimerChecker extends Checker {
                 case Effect.SetTimer set ->
                     timers.put(
                             new TimerKey(group, set.name()),
-                            new PendingTimer(run.getStartMs() + set.delayMs(), set.repeat() ? set.delayMs() : 0));
+                            new PendingTimer(
+                                    findStartMs(group, run) + set.delayMs(), set.repeat() ? set.delayMs() : 0));
                 case Effect.CancelTimer cancel -> timers.remove(new TimerKey(group, cancel.name()));
                 default -> {}
             }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** What clients and handlers sent, and what the cluster committed. */
 public final class History {
     public final List<SentMessage> messages = new ArrayList<>();
+    private final List<Long> sendTimesMs = new ArrayList<>();
     public final List<SenderHistory> senders = new ArrayList<>();
     public final Map<Long, MailboxHistory> mailboxes = new LinkedHashMap<>();
 
@@ -98,8 +99,13 @@ public final class History {
     }
 
     SentMessage createMessage(String mailbox, int paddingBytes, @Nullable SendStream stream, @Nullable Run origin) {
+        sendTimesMs.add(getNowMs());
         messages.add(new SentMessage(messages.size(), mailbox, paddingBytes, stream, origin));
         return messages.getLast();
+    }
+
+    public long getSendTimeMs(SentMessage message) {
+        return sendTimesMs.get(message.id);
     }
 
     /** Returns the message that has exactly this body. */

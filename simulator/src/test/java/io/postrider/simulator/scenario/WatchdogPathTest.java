@@ -214,12 +214,13 @@ class WatchdogPathTest {
     }
 
     /** The gap between two of its messages is as long as the outage. */
-    @Test
-    void deviceThatAwaitsEachAcknowledgementRaisesNoAlarm() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void deviceThatAwaitsEachAcknowledgementRaisesNoAlarm(int runningMachineCount) {
         awaitsAcknowledgements = true;
         startDevice(List.of("rig"));
-        cluster.getMachines().forEach(SimulatedMachine::pause);
-        scheduler.runFor(3000);
+        cluster.getMachines().stream().skip(runningMachineCount).forEach(SimulatedMachine::pause);
+        scheduler.runFor(900);
         cluster.getMachines().forEach(SimulatedMachine::resume);
 
         assertAlarmsOnlyAfterSilence(1);
@@ -240,11 +241,59 @@ class WatchdogPathTest {
         assertThat(alarmCount).isOne();
     }
 
+    /** Asking all relays for each of the watchdogs would exceed the shard's budget. */
+    @Test
+    void faultBehindAHubWithManyWatchdogsRaisesNoAlarm() {
+        List<String> rigs =
+                IntStream.range(0, 300).mapToObj(index -> "rig" + index).toList();
+        rigs.forEach(rig -> scenario.createMailbox(rig, scenario.getMachine(0), "watchdog"));
+        cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (!run.getInvocation().mailbox().equals("hub/rig")) {
+                runHandler(run);
+            } else if (message != null && message.sender().equals("first/hub/rig") && message.sequence() % 3 == 0) {
+                rigs.forEach(rig -> scenario.history.emitMessage(run, rig, 0));
+            }
+        });
+        startDevice(List.of("first/hub/rig"));
+        SenderHistory other = scenario.openSender(null);
+        for (int index = 0; index < 200; index++) {
+            scenario.createMailbox(index + "/hub/rig", scenario.getMachine(0), "relay");
+            other.getStream(index + "/hub/rig").sendMessage(20);
+        }
+        scheduler.runFor(300);
+
+        cluster.getNetwork().isolateHost(device.client.host());
+        scheduler.runFor(1500);
+        assertThat(alarmCount).isZero();
+
+        isSending = false;
+        cluster.getNetwork().healPartitions();
+        cluster.waitUntil("each watchdog has an alarm", () -> alarmCount == rigs.size());
+    }
+
+    @Test
+    void failoverThatRepeatsTheLastResetDoesNotHideASilence() {
+        startDevice(List.of("rig"));
+        scenario.waitUntilHandled("rig");
+        scheduler.runFor(SEND_PERIOD_MS);
+        isSending = false;
+        scheduler.runFor(350);
+        scenario.getMachine(0).kill();
+        scenario.waitUntilHandled("rig");
+        scheduler.runFor(300);
+        isSending = true;
+        scheduler.runFor(5000);
+
+        assertThat(alarmCount).isOne();
+    }
+
     enum Delay {
         FROZEN_DEVICE,
         RESTARTED_DEVICE,
         PAUSE,
-        MOVE
+        MOVE,
+        FAILOVER
     }
 
     static Stream<Arguments> listDelaysAndPaths() {
@@ -270,6 +319,7 @@ class WatchdogPathTest {
                 device = scenario.openSender(null);
                 streams.set(0, device.getStream(mailbox));
             }
+            case FAILOVER -> scenario.getMachine(0).cutPower();
             case PAUSE, MOVE -> {
                 cluster.getMachines().forEach(SimulatedMachine::pause);
                 scheduler.runFor(300);

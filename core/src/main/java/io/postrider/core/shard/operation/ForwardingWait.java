@@ -42,7 +42,7 @@ final class ForwardingWait {
         if (getStage(item) == 0) {
             startStage(item, relay, ACCEPTANCE, leadership.clock.getNowMs() + relay.clockOffsetMs);
         }
-        if (getStage(item) == ACCEPTANCE && scheduler.timers.awaitAcceptance(relay, getTarget(item))) {
+        if (getStage(item) == ACCEPTANCE && scheduler.timers.awaitAcceptance(relay, operation, getTarget(item))) {
             startStage(item, relay, HANDLING, relay.inbox.getNextOffset());
         }
         if (getStage(item) == HANDLING && (awaitHandlers(relay, getTarget(item)) || isStalled(item, relay))) {

@@ -258,12 +258,13 @@ public final class HandlerScheduler {
         LiveTimers expiring = task.handler == Handler.TIMER ? group.getLiveTimers() : null;
         List<Effect> otherEffects = List.of();
         String refusal = null;
-        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, nowMs))) {
+        long startMs = timers.findStartMs(group, task.handler, effects, nowMs);
+        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs))) {
             int previousTimerCount = group.getLiveTimerCount();
             if (expiring != null) {
                 timers.completeExpirations(group, task.timerNames.subList(0, runCount));
             }
-            otherEffects = timers.applyEffects(group, task.handler, effects, nowMs);
+            otherEffects = timers.applyEffects(group, task.handler, effects, startMs);
             refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
         }
         if (refusal != null) {

@@ -9,6 +9,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
@@ -49,8 +50,10 @@ public final class TimerDriver {
 
     private final Leadership leadership;
     private final ShardClock clock;
+    private final long termStartMs;
     private final SenderWatermarks senders;
     private final UpstreamWatermarks upstream;
+    private final UpstreamWatermarks hubs;
     private final TimerQueue sleepingGroups = new TimerQueue();
 
     /** The groups that wait for the watermark. */
@@ -63,10 +66,12 @@ public final class TimerDriver {
     public TimerDriver(Leadership leadership) {
         this.leadership = leadership;
         clock = leadership.clock;
+        termStartMs = clock.getNowMs();
         clients = new ClientQueryServer(leadership);
         gate = new SilenceGate(leadership, this::restartRounds);
         senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged);
-        upstream = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged);
+        upstream = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, true);
+        hubs = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, false);
     }
 
     private void restartRounds(Mailbox mailbox) {
@@ -88,6 +93,23 @@ public final class TimerDriver {
         gate.removeMailbox(mailbox);
         senders.removeMailbox(mailbox);
         upstream.removeMailbox(mailbox);
+        hubs.removeMailbox(mailbox);
+    }
+
+    /**
+     * Returns the time from which the timers of runs count. A failover repeats the resets that were not committed, which must not
+     * restart a silence. With another effect, the timer may be the deadline of a request that leaves only now.
+     */
+    public long findStartMs(Group group, Handler handler, List<Effect> effects, long nowMs) {
+        if (nowMs - termStartMs > MAX_STALL_MS || handler != Handler.MESSAGE) {
+            return nowMs;
+        }
+        boolean isRepeated = group.mailbox.lastMessageClockMs != 0
+                && group.mailbox.lastMessageClockMs < termStartMs
+                && !group.mailbox.inbox.hasPredictions()
+                && effects.stream()
+                        .allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
+        return isRepeated ? group.mailbox.lastMessageClockMs + 1 : nowMs;
     }
 
     /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
@@ -163,7 +185,7 @@ public final class TimerDriver {
     }
 
     /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock, or keeps refusing it. */
-    public boolean awaitAcceptance(Mailbox mailbox, long timeMs) {
+    public boolean awaitAcceptance(Mailbox mailbox, Operation.AwaitForwarding operation, long timeMs) {
         long nowMs = clock.getNowMs();
         long sentMs = Math.min(nowMs, timeMs - mailbox.clockOffsetMs);
         if (mailbox.refusalHold != null
@@ -176,6 +198,7 @@ public final class TimerDriver {
         // The caller applies the tolerance, so that it does not add up along a chain.
         long dueMs = sentMs + ShardClock.TOLERATED_DELAY_MS - 1;
         return senders.requestWatermarkMs(mailbox, dueMs) > dueMs
+                && (!UpstreamWatermarks.isHub(mailbox, operation) || hubs.requestWatermarkMs(mailbox, dueMs) > dueMs)
                 && limitWatermark(mailbox, clock.predictWatermarkMs(nowMs)) - mailbox.clockOffsetMs
                         >= sentMs - ShardClock.TOLERATED_DELAY_MS;
     }

@@ -25,22 +25,33 @@ public final class UpstreamWatermarks extends WatermarkSource {
     /** The queries of a round that need no budget. */
     private static final int MIN_QUERY_COUNT = 16;
 
-    /** The shard's budget for the others, because a hub puts all its sources upstream of each of its destinations. */
+    /** The shard's budget for the others, because in a mesh every mailbox is upstream of every other. */
     private static final int QUERIES_PER_MS = 4;
 
     private static final int MAX_BUDGET = 16 * MAX_QUERY_COUNT;
+
+    /** False for the rounds of hubs, which could otherwise wait for each other. */
+    private final boolean usesHubs;
 
     private long budget = MAX_BUDGET;
     private long budgetTimeMs;
 
     private record Link(String source, String destination) {}
 
-    UpstreamWatermarks(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener) {
+    UpstreamWatermarks(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener, boolean usesHubs) {
         super(leadership, gate, listener);
+        this.usesHubs = usesHubs;
+    }
+
+    static boolean isHub(Mailbox mailbox, Operation.AwaitForwarding operation) {
+        int maxCount = Math.clamp(operation.maxHubSourceCount(), 0, MAX_QUERY_COUNT);
+        int sourceCount = listSources(mailbox, operation.maxIdleMinutes(), _ -> true, maxCount + 1)
+                .size();
+        return sourceCount > MIN_QUERY_COUNT && sourceCount <= maxCount;
     }
 
     public static List<String> listUpstreamMailboxes(Mailbox mailbox, Operation.AwaitForwarding operation) {
-        int maxCount = Math.clamp(operation.maxUpstreamCount(), 0, MAX_QUERY_COUNT);
+        int maxCount = isHub(mailbox, operation) ? 0 : Math.min(operation.maxUpstreamCount(), MAX_QUERY_COUNT);
         return listSources(mailbox, operation.maxIdleMinutes(), _ -> true, maxCount);
     }
 
@@ -145,13 +156,15 @@ public final class UpstreamWatermarks extends WatermarkSource {
             round.openQueryCount = links.size();
             queryCount += links.size();
             int maxSourceCount = isDiscovering ? Math.max(MIN_QUERY_COUNT, countAllowedQueries() / links.size()) : 0;
+            int maxHubSourceCount = usesHubs ? MAX_QUERY_COUNT / links.size() : 0;
             Map<String, Operation> operations = new HashMap<>();
             for (Link link : links) {
                 awaitLink(
                         link.source(),
                         operations.computeIfAbsent(
                                 link.destination(),
-                                name -> new Operation.AwaitForwarding(name, maxSourceCount, maxIdleMinutes)));
+                                name -> new Operation.AwaitForwarding(
+                                        name, maxSourceCount, maxHubSourceCount, maxIdleMinutes)));
             }
         }
 
