@@ -103,7 +103,8 @@ public final class NodeCommand implements Callable<Integer> {
         List<Process> processes = new CopyOnWriteArrayList<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopProcesses(processes))));
-        boolean delaysSecondaries = Files.exists(dataDirectory.resolve("node-0"));
+        // At a first start, several secondary nodes per core would delay the seeds, for which all nodes wait.
+boolean delaysSecondaries = Files.exists(dataDirectory.resolve("node-0")) || nodeCount > 3 * share.coreCount();
         for (int index = 0; index < nodeCount; index++) {
             if (delaysSecondaries && share.computeNodeShare(index, nodeCount).isSecondary()) {
                 delaysSecondaries = false;

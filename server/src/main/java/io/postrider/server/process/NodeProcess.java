@@ -99,10 +99,8 @@ final class NodeProcess implements NodeMonitor {
         // On one core the warm-up would delay the replicas, which a quorum may be waiting for.
         boolean defersWarmUp = isRestart && coreCount == 1;
         LoopEnvironment lastEnvironment = environments.getLast();
-        runWhenServing(
-                lastEnvironment.loop(),
-                defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0,
-                () -> startMoveWarmUp(lastEnvironment, self));
+        // A secondary node rarely gets a mailbox, and its warm-up would take the core from a primary one.
+if (!self.isSecondary()) { runWhenServing(lastEnvironment.loop(), defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0, () -> startMoveWarmUp(lastEnvironment, self)); }
         LOGGER.info(
                 "{} on {} is at {}, with {} loops and data in {}",
                 self.getName(),
