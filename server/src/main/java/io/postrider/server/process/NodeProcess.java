@@ -86,7 +86,7 @@ final class NodeProcess implements NodeMonitor {
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 settings.fitToHeap(Runtime.getRuntime().maxMemory()
                         / directory.getIdentity().loopCount()),
-                cpuLoad::measureBusyPercent);
+                cpuLoad::measureBusyPercent, () -> coreCount == 1 && transport.hasLocalClient());
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
