@@ -16,8 +16,6 @@ final class InboundConnection extends Connection {
     private final Preamble preamble;
     private final boolean loopback;
     private final int localPort;
-private final boolean isFromOwnAddress;
-private boolean isLocalClient;
     private final byte[] nonce = Handshake.generateRandomBytes(Handshake.NONCE_BYTES);
     private Handshake.@Nullable Hello challenged;
 
@@ -28,7 +26,6 @@ private boolean isLocalClient;
         cluster = loop.getTransport().getCluster();
         loopback = ProtocolDetector.isLoopback(channel);
         localPort = ((InetSocketAddress) channel.localAddress()).getPort();
-isFromOwnAddress = !loopback && channel.remoteAddress() instanceof InetSocketAddress remote && remote.getAddress().equals(((InetSocketAddress) channel.localAddress()).getAddress());
     }
 
     static String describeWrongToken(Role role) {
@@ -91,11 +88,7 @@ isFromOwnAddress = !loopback && channel.remoteAddress() instanceof InetSocketAdd
         sendFrame(HANDSHAKE_TYPE, Handshake.CODEC.encode(new Handshake.Accepted(self.id())));
         completeHandshake(peer);
         peer.attachConnection(this);
-isLocalClient = isFromOwnAddress && hello.role() != Role.NODE;
-if (isLocalClient) { loop.getTransport().localClientCount.increment(); } }
-
-@Override
-void onClosed() { if (isLocalClient) { loop.getTransport().localClientCount.decrement(); } super.onClosed(); }
+    }
 
     /** Leaves closing to the client or the handshake timeout: closing with unread input could reset the connection. */
     private void rejectHandshake(String reason, boolean permanent) {

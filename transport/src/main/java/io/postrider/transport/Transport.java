@@ -31,8 +31,7 @@ public final class Transport implements AutoCloseable {
 
     final CpuPressure cpuPressure =
             new CpuPressure(new IdleTimeReader(Path.of("/proc"))::readIdleNs, System.nanoTime());
-    final LongAdder localClientCount = new LongAdder();
-private final ClusterFile cluster;
+    private final ClusterFile cluster;
     private final long nodeId;
     private final Consumer<Throwable> failureHandler;
     private final TlsContexts tlsContexts;
@@ -76,10 +75,7 @@ private final ClusterFile cluster;
         loops.forEach(TransportLoop::start);
     }
 
-    /** Returns whether a client on this machine is connected to an address other than loopback. */
-public boolean hasLocalClient() { return localClientCount.sum() > 0; }
-
-/** Opens loops that only dial. An exception that escapes a task or a receiver is logged. */
+    /** Opens loops that only dial. An exception that escapes a task or a receiver is logged. */
     public static Transport openClient(ClusterFile cluster, int loopCount) {
         return new Transport(
                 cluster, 0, loopCount, failure -> LOGGER.error("Uncaught exception on a client loop", failure));

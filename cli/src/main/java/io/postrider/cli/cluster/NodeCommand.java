@@ -104,7 +104,7 @@ public final class NodeCommand implements Callable<Integer> {
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopProcesses(processes))));
         // At a first start, several secondary nodes per core would delay the seeds, for which all nodes wait.
-boolean delaysSecondaries = Files.exists(dataDirectory.resolve("node-0")) || nodeCount > 3 * share.coreCount();
+        boolean delaysSecondaries = Files.exists(dataDirectory.resolve("node-0")) || nodeCount > 3 * share.coreCount();
         for (int index = 0; index < nodeCount; index++) {
             if (delaysSecondaries && share.computeNodeShare(index, nodeCount).isSecondary()) {
                 delaysSecondaries = false;

@@ -19,9 +19,7 @@ public final class Placement {
 
     Placement(Target target, List<ShardUsage> destinations, List<Integer> acceptableShardIds) {
         this.target = target;
-        // A site keeps its mailboxes off a core that also runs its devices; see journal/cpu-pressure.md.
-List<ShardUsage> unshared = destinations.stream().filter(usage -> !usage.sharesCore).toList();
-this.destinations = target.site() == null || unshared.isEmpty() ? destinations : unshared;
+        this.destinations = destinations;
         this.acceptableShardIds = acceptableShardIds;
     }
 

@@ -10,10 +10,6 @@ final class ShardUsage {
     private static final long MAX_SAMPLE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final int shardId;
-
-/** Whether a client runs on the only core of the leader. */
-boolean sharesCore;
-
     private long assignmentCount;
     private int cpuPercent;
     private long sampleExpiresAtNs;

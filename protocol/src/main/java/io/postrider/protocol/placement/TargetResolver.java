@@ -126,7 +126,7 @@ public final class TargetResolver {
         Resolution(Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
             this.target = target;
             scope = new TargetShards.Scope(target, target.node() != null);
-            this.probeCount = target.site() == null ? probeCount : Math.max(probeCount, MIN_MOVE_PROBE_COUNT);
+            this.probeCount = probeCount;
             this.onResolved = onResolved;
             this.onFailed = onFailed;
         }
@@ -155,8 +155,7 @@ public final class TargetResolver {
                     pendingSteps.add(shards.callShard(usage.shardId, new ClusterRequest.Ping(), response -> {
                         recordLeader(usage.shardId);
                         if (response instanceof Response.Leading leading) {
-                            usage.sharesCore = leading.sharesCore();
-usage.offerSample(leading.cpuPercent(), loop.getNanoTime());
+                            usage.offerSample(leading.cpuPercent(), loop.getNanoTime());
                         }
                         if (--openProbeCount == 0) {
                             chooseShards();

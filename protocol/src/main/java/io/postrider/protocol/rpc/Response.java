@@ -34,5 +34,5 @@ public sealed interface Response
 
     /** A leader's answer to a ping. {@code cpuPercent} is the recent load of its machine, from all programs. */
     @Tag(3)
-    record Leading(int cpuPercent, boolean sharesCore) implements Response {}
+    record Leading(int cpuPercent) implements Response {}
 }

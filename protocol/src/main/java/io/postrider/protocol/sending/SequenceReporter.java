@@ -20,7 +20,7 @@ public final class SequenceReporter {
     /** Several polls must fit into the time after which the cluster gives up on a client. */
     private static final int RETRY_INTERVAL_MS = 400;
 
-private static final int PRESSURE_DELAYS_PER_ANSWER = 3;
+    private static final int PRESSURE_DELAYS_PER_ANSWER = 3;
 
     /** Passes the messages that the application has sent on other threads to their channels. */
     public Runnable messageCollector = () -> {};
@@ -36,12 +36,12 @@ private static final int PRESSURE_DELAYS_PER_ANSWER = 3;
 
     private Cancellable timer = Cancellable.NONE;
     private @Nullable ClientId id;
-private long lastAnswerAtNs;
+    private long lastAnswerAtNs;
 
     SequenceReporter(EventLoop loop, ShardCaller shards) {
         this.loop = loop;
         this.shards = shards;
-lastAnswerAtNs = loop.getNanoTime();
+        lastAnswerAtNs = loop.getNanoTime();
     }
 
     /** Tells the cluster that no timer needs to wait for this client. {@code onClosed} runs soon, also without a response. */
@@ -89,13 +89,17 @@ lastAnswerAtNs = loop.getNanoTime();
         if (response instanceof DataResponse.SequenceQueries(List<DataResponse.SequenceQuery> queries)) {
             cancelCalls();
             Runnable answer = () -> {
-lastAnswerAtNs = loop.getNanoTime();
-messageCollector.run();
-pollQueries(client, queries.stream().map(this::answerQuery).toList());
-};
-// Each owner has one query in flight, so a later answer saves its packets too.
-long delayNs = lastAnswerAtNs + PRESSURE_DELAYS_PER_ANSWER * loop.getPressureDelayNs() - loop.getNanoTime();
-if (delayNs > 0) { timer = loop.schedule(delayNs, TimeUnit.NANOSECONDS, answer); } else { answer.run(); }
+                lastAnswerAtNs = loop.getNanoTime();
+                messageCollector.run();
+                pollQueries(client, queries.stream().map(this::answerQuery).toList());
+            };
+            // Each owner has one query in flight, so a later answer saves its packets too.
+            long delayNs = lastAnswerAtNs + PRESSURE_DELAYS_PER_ANSWER * loop.getPressureDelayNs() - loop.getNanoTime();
+            if (delayNs > 0) {
+                timer = loop.schedule(delayNs, TimeUnit.NANOSECONDS, answer);
+            } else {
+                answer.run();
+            }
         }
     }
 

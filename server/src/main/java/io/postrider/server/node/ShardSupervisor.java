@@ -206,7 +206,7 @@ final class ShardSupervisor {
             responder.accept(shard.createRedirect());
             return;
         }
-        Response response = new Response.Leading(loop.getConfig().cpuPercent().getAsInt(), loop.getConfig().sharesCore().getAsBoolean());
+        Response response = new Response.Leading(loop.getConfig().cpuPercent().getAsInt());
         if (replica.getIsolationMs() >= MIN_ISOLATION_MS) {
             replica.confirmLeadership(() -> responder.accept(response));
         } else {

@@ -86,7 +86,7 @@ final class NodeProcess implements NodeMonitor {
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 settings.fitToHeap(Runtime.getRuntime().maxMemory()
                         / directory.getIdentity().loopCount()),
-                cpuLoad::measureBusyPercent, () -> coreCount == 1 && transport.hasLocalClient());
+                cpuLoad::measureBusyPercent);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         List<LoopEnvironment> environments = createEnvironments(self, scripts);
         runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
@@ -100,7 +100,12 @@ final class NodeProcess implements NodeMonitor {
         boolean defersWarmUp = isRestart && coreCount == 1;
         LoopEnvironment lastEnvironment = environments.getLast();
         // A secondary node rarely gets a mailbox, and its warm-up would take the core from a primary one.
-if (!self.isSecondary()) { runWhenServing(lastEnvironment.loop(), defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0, () -> startMoveWarmUp(lastEnvironment, self)); }
+        if (!self.isSecondary()) {
+            runWhenServing(
+                    lastEnvironment.loop(),
+                    defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0,
+                    () -> startMoveWarmUp(lastEnvironment, self));
+        }
         LOGGER.info(
                 "{} on {} is at {}, with {} loops and data in {}",
                 self.getName(),

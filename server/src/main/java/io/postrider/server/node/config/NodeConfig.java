@@ -1,6 +1,5 @@
 package io.postrider.server.node.config;
 
-import java.util.function.BooleanSupplier;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
@@ -13,7 +12,6 @@ import java.util.function.IntSupplier;
  *
  * @param seeds addresses with node id 0; every node of a cluster must have the same set
  * @param cpuPercent gives any thread the recent load of the node's machine
- * @param sharesCore tells any thread whether a client runs on the node's only core
  */
 public record NodeConfig(
         NodeInfo node,
@@ -22,4 +20,4 @@ public record NodeConfig(
         FailureDomain failureDomain,
         RequestValidator validator,
         NodeSettings settings,
-        IntSupplier cpuPercent, BooleanSupplier sharesCore) {}
+        IntSupplier cpuPercent) {}
