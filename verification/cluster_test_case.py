@@ -65,14 +65,17 @@ class Console:
 class ClusterTestCase(unittest.TestCase):
     maxDiff = None
 
-    def start_cluster(self, machine_count=3, arguments=(), java_options="-Xmx512m", has_own_disks=False):
+    def create_cluster(self, machine_count=3, arguments=(), java_options="-Xmx512m", has_own_disks=False):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.enterContext(mock.patch.dict(os.environ, POSTRIDER_NODE_JAVA_OPTIONS=java_options))
         cluster = LocalCluster(self.directory / "cluster", machine_count, arguments, has_own_disks)
         self.cluster = self.enterContext(cluster)
         self.addCleanup(self.print_node_errors)
-        self.assertEqual(cluster.start_nodes().wait(), 0)
-        self.console = self.open_console(cluster.operator_file)
+
+    def start_cluster(self, *arguments, **options):
+        self.create_cluster(*arguments, **options)
+        self.assertEqual(self.cluster.start_nodes().wait(), 0)
+        self.console = self.open_console(self.cluster.operator_file)
         self.run_script = self.console.run_script
         self.run_script(SCRIPT_PRELUDE)
 

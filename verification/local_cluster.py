@@ -35,8 +35,8 @@ class LocalCluster:
         for disk in self.disks:
             subprocess.run(["umount", "--lazy", disk], check=True)
 
-    def start_nodes(self):
-        return subprocess.Popen([POSTRIDER, "cluster", "start", *self.arguments], stdout=subprocess.DEVNULL)
+    def start_nodes(self, executable=POSTRIDER):
+        return subprocess.Popen([executable, "cluster", "start", *self.arguments], stdout=subprocess.DEVNULL)
 
     @contextmanager
     def run_copy(self, machine, site, data_directory):

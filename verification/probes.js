@@ -2,6 +2,7 @@
 import { ATTACH_OPTIONS, CALL_OPTIONS, pickRandom, recordCall, settings } from './calls.js';
 import { burstReader, defineRecorder, executor, payloadReader } from './groups.js';
 import { listIndices, recorder, repeatProbe } from './round.js';
+import { serializeValue } from './values.js';
 
 /** Makes one request for each controller hook, and an effect for two of them. Returns what happened. */
 function requestGuardedOperations(round, guarded, driver, phase) {
@@ -141,16 +142,6 @@ function probeEffects(round) {
   round.waitUntilHandled(driver);
   const events = round.readEvents(collector);
   return { events, child: round.describeMailbox(child), deadLetters: round.listDeadLetters() };
-}
-
-/** Returns JSON text that distinguishes all value types. */
-function serializeValue(root) {
-  return JSON.stringify(root, function (key, converted) {
-    const value = this[key];
-    if (value instanceof Date) return ['Date', value.getTime()];
-    if ([Map, Set, Uint8Array].some((type) => value instanceof type)) return [value.constructor.name, ...value];
-    return ['bigint', 'number'].includes(typeof value) ? `${typeof value} ${value}` : converted;
-  });
 }
 
 /** Suspends a group with a repeating timer, moves it, replaces it, suspends it again and detaches it by force. */
