@@ -1,5 +1,6 @@
 """Checks full disks, watermarks and the loss of two disks. The first two need the right to mount a tmpfs."""
 
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -172,11 +173,17 @@ class DataLossScenario(DataLossTestCase):
         self.assertGreaterEqual(len(stale_names), 10)
         # The arrival on machine-4 survives. The arrival on machine-0 is lost together with the departure.
         departed_names, reverted_names = stale_names[::2], stale_names[1::2]
-        self.cluster.stop_machines(["machine-1"])
+        # A stopped machine-1 would be replaced after 5 s, and its successors would have the moves.
+        self.cluster.signal_machines(self.cluster.machines, signal.SIGSTOP)
+        backup = shutil.copytree(self.cluster.directory / "machine-1/node-0", self.directory / "backup")
+        self.cluster.signal_machines(self.cluster.machines, signal.SIGCONT)
         self.run_script(f"moveMailbox({departed_names}, {{ machine: 'machine-4' }})")
         self.run_script(f"moveMailbox({reverted_names}, {{ machine: 'machine-3' }})")
         self.run_script(f"moveMailbox({reverted_names}, {{ machine: 'machine-0' }}); sendNumbered(names, 10)")
-        self.cluster.erase_disks(self.LOST_MACHINES)
+        self.run_script("sleep(2000)")
+        self.assert_healthy()
+        self.cluster.erase_disks([*self.LOST_MACHINES, "machine-1"])
+        backup.rename(self.cluster.directory / "machine-1/node-0")
         self.addCleanup(self.cluster.start_nodes().wait)
         self.run_script("sleep(10_000)")
         self.recover_cluster()
