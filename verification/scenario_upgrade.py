@@ -27,6 +27,7 @@ EXPECTED_STATE = {
         "skipping": ["first", "last", "bad"],
         "retaining": ["first", "bad", "last"],
         "timer": ["set", "once"],
+        "initializer": ["first"],
     },
     "unread": [["bad", "last"], ["before", "after"]],
     "vetoes": ["VETOED", "VETOED"],

@@ -93,6 +93,8 @@ function createIdleState() {
   }
   subscription.acknowledge(subscription.poll()[0].offset);
   sendMessage('values', VALUE);
+  const source = '{ loadedAtMs: Date.now(), onMessage({ body }, ctx) { ctx.briefcase.events = [body]; } }';
+  createMailbox('initializer', { groups: defineGroup('recorder', source) });
   waitUntilHandled('*', { onSuspended: 'report' });
 }
 
@@ -127,6 +129,7 @@ function readState(finalSequence) {
   replaceGroup(['suspended', 'skipping'], recorder, { params: {} });
   replayDeadLetters('skipping');
   attachGroup('retaining', recorder);
+  sendMessage('initializer', 'first');
   const earlier = getBriefcases(sources, forwarder);
   for (const deadlineMs = Date.now() + 60_000; readEvents('timer').length < 2 && Date.now() < deadlineMs; ) sleep(200);
   const later = getBriefcases(sources, forwarder);
@@ -144,7 +147,7 @@ function readState(finalSequence) {
     isValueIntact: serializeValue(readEvents('values')) === serializeValue([VALUE]),
     suspension,
     deadLetters,
-    events: Object.fromEntries(['suspended', 'skipping', 'retaining', 'timer'].map((name) => [name, readEvents(name)])),
+    events: Object.fromEntries(['suspended', 'skipping', 'retaining', 'timer', 'initializer'].map((name) => [name, readEvents(name)])),
     unread: ['subscribed', 'http'].map((name) => openSubscription(name, 'reader').poll().map(({ body }) => body)),
     vetoes: [() => createMailbox('forbidden'), () => attachGroup('guarded', recorder)].map(getErrorCode),
   };
