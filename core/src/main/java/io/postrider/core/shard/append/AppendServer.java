@@ -197,6 +197,7 @@ public final class AppendServer {
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
             admission.request();
+            leadership.entries.recordThrottling();
         }
         leadership.clock.setOldestQueuedMs(
                 Math.min(getFirstArrivalMs(outboxBatches), getFirstArrivalMs(clientBatches)));

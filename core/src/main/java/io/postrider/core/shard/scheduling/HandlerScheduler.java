@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
     private static final int SMOOTHING_COUNT = 8;
-    private static final int SATURATED_TASK_COUNT = 1024;
 
     /** The messages after the next failing one would be copied to the worker in vain. */
     private static final int RUN_LIMIT_AFTER_SKIP = 256;
@@ -50,7 +49,7 @@ public final class HandlerScheduler {
     private final DeferredTask dispatch;
     private final CommitTimer commitTimer;
     private long meanSharedBatchNs;
-    private int meanSharedTaskCount;
+
     /** Replaced instead of cleared, for the reason given in {@link WorkBatch#clear}. */
     private List<Mailbox> changedMailboxes = new ArrayList<>();
 
@@ -80,11 +79,6 @@ public final class HandlerScheduler {
         }
         dispatchWork();
         return batch.getTaskCount() > 0;
-    }
-
-    /** Returns whether the recent batches of the shared lane show that this shard is saturated. */
-    boolean isSaturated() {
-        return meanSharedTaskCount > SATURATED_TASK_COUNT;
     }
 
     /** Makes the group commit the events below {@code offset} as soon as they have run. */
@@ -149,6 +143,28 @@ public final class HandlerScheduler {
 
     private void dispatchWork() {
         commitTimer.commitDueRuns();
+        // Groups that are queued while no batch can start would leave the processor's cache before they are planned.
+        if (!lanes[LanePolicy.SHARED_LANE].isRunning() || hasIsolatedWorker()) {
+            enqueueChangedGroups();
+        }
+        for (Lane lane : lanes) {
+            lane.submitBatch();
+        }
+    }
+
+    private boolean hasIsolatedWorker() {
+        for (int index = LanePolicy.SHARED_LANE + 1; index < lanes.length; index++) {
+            if (lanes[index].hasWorker()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void enqueueChangedGroups() {
+        if (changedMailboxes.isEmpty()) {
+            return;
+        }
         Mailbox[] mailboxes = changedMailboxes.toArray(new Mailbox[0]);
         changedMailboxes = new ArrayList<>(mailboxes.length);
         for (int index = 0; index < mailboxes.length; index++) {
@@ -164,10 +180,6 @@ public final class HandlerScheduler {
                 }
             }
         }
-
-        for (Lane lane : lanes) {
-            lane.submitBatch();
-        }
     }
 
     private Lane selectLane(Group group) {
@@ -178,11 +190,12 @@ public final class HandlerScheduler {
     }
 
     private void completeBatch(Lane lane) {
+        enqueueChangedGroups();
         commitTimer.startBatch();
         if (lane.index == LanePolicy.SHARED_LANE) {
             long elapsedNs = TimeUnit.MILLISECONDS.toNanos(leadership.getMonotonicMs() - lane.batchStartMs);
             meanSharedBatchNs += (elapsedNs - meanSharedBatchNs) / SMOOTHING_COUNT;
-            meanSharedTaskCount += (lane.batch.getTaskCount() - meanSharedTaskCount) / SMOOTHING_COUNT;
+
             leadership.entries.onHandlersCompleted();
         }
         WorkBatch batch = lane.batch;

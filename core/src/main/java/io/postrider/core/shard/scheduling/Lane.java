@@ -106,6 +106,14 @@ final class Lane {
                 : 0;
     }
 
+    boolean isRunning() {
+        return running;
+    }
+
+    boolean hasWorker() {
+        return worker != null;
+    }
+
     /** Returns whether the last batch's runs were short on average. */
     boolean wasBatchFast() {
         return fastBatch;

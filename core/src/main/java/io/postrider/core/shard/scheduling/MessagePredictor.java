@@ -27,6 +27,9 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
     /** The barrier of a mailbox that is added now. The term's first entry may add failover events. */
     private long absentMailboxBarrier = 1;
 
+    /** The barrier of all mailboxes. */
+    private long shardBarrier;
+
     public MessagePredictor(Leadership leadership, HandlerScheduler scheduler) {
         this.leadership = leadership;
         this.scheduler = scheduler;
@@ -37,7 +40,11 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
     public @Nullable Command predictCommand(Command command) {
         switch (command) {
             case Command.AppendRuns append -> {
-                return predictRuns(append);
+                // Senders that are slowed wait for throughput, which the extra pass over their messages would lower.
+                if (!leadership.entries.isThrottling()) {
+                    return predictRuns(append);
+                }
+                shardBarrier = leadership.entries.getStartedEntryCount();
             }
             case Command.ApplyOperation apply ->
                 apply.group().items().forEach(item -> suspendPredictions(item.mailboxId()));
@@ -56,7 +63,7 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
 
     /** Returns false only if all unapplied messages of the mailbox are predicted, and thus known to the scheduler. */
     public boolean isSuspended(Mailbox mailbox) {
-        return mailbox.predictionBarrier > leadership.entries.getAppliedEntryCount();
+        return Math.max(shardBarrier, mailbox.predictionBarrier) > leadership.entries.getAppliedEntryCount();
     }
 
     /** Predicts nothing for the mailbox until the commands proposed so far have applied. */

@@ -50,6 +50,7 @@ public final class EntryBuffer {
     private long dueAtNs;
     private long startedEntryCount;
     private long appliedEntryCount;
+    private long throttledEntryCount;
 
     /** Starts handlers on messages before the log has them. */
     public interface Predictor {
@@ -85,6 +86,16 @@ public final class EntryBuffer {
     /** Returns the number of this term's entries, including the buffered ones. */
     public long getStartedEntryCount() {
         return startedEntryCount;
+    }
+
+    /** Records that a batch of messages waits for admission. */
+    public void recordThrottling() {
+        throttledEntryCount = startedEntryCount + 1;
+    }
+
+    /** Returns whether a batch has waited for admission within the duration of one entry. */
+    public boolean isThrottling() {
+        return appliedEntryCount < throttledEntryCount;
     }
 
     public long getAppliedEntryCount() {
