@@ -18,7 +18,7 @@ rights work as on a direct connection. A change of path is treated like a reconn
 If no voter answers for 1 s, the caller tries nodes in other sites.
 
 A slow link looks like a lost one, because a ping waits behind the data. Each change of path sends the open calls again, so the
-wait before a relay includes the oldest request's transmission time, and doubles with each change.
+wait before a relay includes the largest request's transmission time, and doubles with each change.
 
 ## Result
 

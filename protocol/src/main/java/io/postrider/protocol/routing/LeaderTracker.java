@@ -73,7 +73,7 @@ final class LeaderTracker {
         /** Called at growing intervals while no leader responds. */
         void onOutage();
 
-        /** Returns how long a slow link may take for the oldest open request, behind which a direct ping waits. */
+        /** Returns how long a slow link may take for the largest open request, behind which a direct ping waits. */
         long estimateTransmissionMs();
     }
 

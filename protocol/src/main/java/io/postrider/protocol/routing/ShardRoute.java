@@ -111,9 +111,12 @@ final class ShardRoute implements LeaderTracker.Listener {
 
     @Override
     public long estimateTransmissionMs() {
-        return calls.isEmpty()
-                ? 0
-                : Math.min(MAX_TRANSMISSION_MS, calls.getFirst().exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS);
+        // The oldest call may be a long poll.
+        int frameBytes = calls.stream()
+                .mapToInt(call -> call.exchange.getFrameBytes())
+                .max()
+                .orElse(0);
+        return Math.min(MAX_TRANSMISSION_MS, frameBytes / RETRANSMIT_BYTES_PER_MS);
     }
 
     @Override
