@@ -1,5 +1,7 @@
 # A sender to many shards
 
+[cpu-pressure.md](cpu-pressure.md) has the signal and the order of batches that replaced those on this page.
+
 ## Problem
 
 The main job on 300 one-core machines was exact, but had a p99 of 4.3 s. A tenth of a site's mailboxes are remote, on over 100 shards, and most get a few

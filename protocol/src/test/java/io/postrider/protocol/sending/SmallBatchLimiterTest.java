@@ -51,6 +51,11 @@ class SmallBatchLimiterTest {
         loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(40);
         assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 25);
         assertThat(new BatchClock(loop, false).getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 19);
+        assertThat(offerBatches(100)).anyMatch(batch -> batch.waitMs > 0);
+        loop.pressureDelayNs = 0;
+        loop.runUntil(loop::isIdle);
+        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 21);
+        assertThat(offerBatches(1000)).allMatch(batch -> batch.waitMs == 0);
     }
 
     private List<Batch> offerBatches(int shardCount) {
@@ -61,6 +66,8 @@ class SmallBatchLimiterTest {
         Batch batch = new Batch(byteCount);
         if (limiter.tryAdmitBatch(batch)) {
             batch.onAdmitted();
+        } else {
+            assertThat(limiter.tryAdmitBatch(batch)).isFalse();
         }
         return batch;
     }
