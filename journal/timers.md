@@ -46,8 +46,9 @@ Three nodes on six cores of a machine that other jobs loaded heavily.
 | The same, with deferred commits | 200,000 mailboxes with a 5 s period: cores of all nodes, one run | 2.31 | 1.41 |
 | Resets without a commit | `campaign` at 100,000 messages/s: cores without and with timers, two pairs | Not measured | 3.04 and 3.09; 2.62 and 2.72 |
 | | Its p50 and p99 in ms | | 16/46 and 19/87; 16/98 and 13/57, so within the noise |
+| Asking clients | `campaign` at 300,000 messages/s with 30,000 mailboxes: cores of all nodes, three alternating pairs on 20 shared cores | 5.78, 4.68, 6.26 | 4.33, 7.05, 5.85; the noise exceeds the difference |
 
-The "before" column is 0.4.0, which also has another engine. In a profile, reordering a group's two timers at each reset took
+In the first two rows, the "before" column is 0.4.0, which also has another engine. In a profile, reordering a group's two timers at each reset took
 2.4% of the samples. A repeated effect now stores one number in the group; that gain was not measured alone.
 A period above the commit age still costs one commit per expiration.
 
@@ -62,6 +63,8 @@ A period above the commit age still costs one commit per expiration.
 - A new leader without mailboxes needed no hold, until its last mailbox had just moved away and senders still looked for it there.
 - The clock seemed to continue through a failover, but a follower applies the last entry only after the election, so it lost the outage.
 - A failover repeats uncommitted resets, which restarted a silence that had nearly reached its timeout.
+- In two overloaded campaigns with latencies of 33 and 38 s, repeating timers were about 55 s late, which failed the check. A wait for messages
+  paused during each repeated query, and retransmissions multiplied the queries. Slow entries also prolonged each hold: in the simulator, a timer was 82 s late at a latency of 1.5 s, and is now under 13 s late. All three are changed, but those runs were not repeated.
 - The gap between two sends is not always a silence: a synchronous sender has one in every outage. `StallDetector` excludes it.
 
 ## Limits

@@ -30,13 +30,4 @@ public record TimerHold(long limitMs, long releaseMs, long nextLimitMs, long nex
                 ? new TimerHold(limitMs, releaseMs, Math.min(nextLimitMs, newLimitMs), lastReleaseMs)
                 : new TimerHold(nextLimitMs, nextReleaseMs, newLimitMs, lastReleaseMs);
     }
-
-    /** Adds {@code durationMs} to the releases after {@code fromMs}. */
-    public TimerHold postponeReleases(long fromMs, long durationMs) {
-        return new TimerHold(
-                limitMs,
-                releaseMs + (fromMs < releaseMs ? durationMs : 0),
-                nextLimitMs,
-                nextReleaseMs + (fromMs < nextReleaseMs ? durationMs : 0));
-    }
 }

@@ -66,6 +66,22 @@ class TimerTest {
     }
 
     @Test
+    void timerExpiresWhileEveryEntryIsSlow() {
+        setMessageHandler(run -> {
+            if (run.getInvocation().message().sequence() == 2) {
+                run.emitEffect(new Effect.SetTimer("deadline", 5000, false));
+            }
+        });
+        scenario.startTraffic(stream, 100_000);
+        scenario.scheduler.runFor(3000);
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setAddedDiskLatencyMs(700));
+        scenario.scheduler.runFor(15_000);
+
+        assertThat(commands).anyMatch(Command.Tick.class::isInstance);
+        scenario.finishAndCheck();
+    }
+
+    @Test
     void resetsCauseNoCommitOrTick() {
         setMessageHandler(run -> run.emitEffect(new Effect.SetTimer("silence", 200, false)));
         scenario.startTraffic(stream, 50_000);

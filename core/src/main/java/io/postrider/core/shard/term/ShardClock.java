@@ -136,9 +136,7 @@ public final class ShardClock {
         if (delayMs > TOLERATED_DELAY_MS) {
             long blockedMs = nowMs - Math.max(startMs, lastDelayEndMs);
             long holdMs = computeHoldMs(delayMs, blockedMs);
-            // Senders need round trips to catch up, so a slow one counts toward earlier holds like an ordinary one.
-            hold = hold.postponeReleases(confirmedMs, blockedMs * (delayMs - TOLERATED_DELAY_MS) / delayMs)
-                    .addHold(confirmedMs, confirmedMs, nowMs + holdMs);
+            hold = hold.addHold(confirmedMs, confirmedMs, nowMs + holdMs);
             lastDelayEndMs = nowMs;
         }
     }

@@ -33,7 +33,7 @@ final class SenderWatermarks extends WatermarkSource {
             if (client != null && round.needsQuery(channel)) {
                 clients.add(client);
                 round.openQueryCount++;
-                new ChannelWait(round, new ChannelKey(mailbox.id, channel.id), client).querySequence();
+                new ChannelWait(round, new ChannelKey(mailbox.id, channel.id), client).querySequence(true);
             }
         }
         round.intervalMs = mailbox.channels.asList().size() / CHANNELS_PER_MS + clients.size() / CLIENTS_PER_MS;
@@ -49,24 +49,30 @@ final class SenderWatermarks extends WatermarkSource {
         /** The time for which the client has answered but not delivered, although this shard was not delayed. */
         private long stalledMs;
 
+        private boolean awaitsAnswer;
+
         ChannelWait(Round round, ChannelKey key, ClientId client) {
             this.round = round;
             this.key = key;
             this.client = client;
         }
 
-        void querySequence() {
+        void querySequence(boolean isFirst) {
+            awaitsAnswer = true;
             queries.querySequence(client, key, sequence -> {
+                awaitsAnswer = false;
                 Channel channel = findChannel();
                 if (channel != null && sequence == ClientQueryBatcher.CLIENT_GONE && client.equals(channel.client)) {
                     channel.ignoreClient();
                 }
                 targetSequence = Math.min(targetSequence, sequence);
-                checkSequence(MIN_CHECK_INTERVAL_MS);
+                if (isFirst) {
+                    checkSequence(MIN_CHECK_INTERVAL_MS);
+                }
             });
         }
 
-        /** Asks again after some checks, because the client may be gone or have discarded the messages. */
+        /** The client may be gone or have discarded the messages, so it is asked again. That can be slow, and the checks go on. */
         private void checkSequence(long intervalMs) {
             Channel channel = findChannel();
             if (channel == null
@@ -76,11 +82,13 @@ final class SenderWatermarks extends WatermarkSource {
                 if (--round.openQueryCount == 0) {
                     round.finishRound();
                 }
-            } else if (intervalMs > TimerDriver.RETRY_DELAY_MS) {
-                querySequence();
             } else {
+                if (intervalMs == TimerDriver.RETRY_DELAY_MS && !awaitsAnswer) {
+                    querySequence(false);
+                }
                 stalledMs = leadership.clock.isDelayed() ? 0 : stalledMs + intervalMs;
-                leadership.schedule(intervalMs, () -> checkSequence(2 * intervalMs));
+                leadership.schedule(
+                        intervalMs, () -> checkSequence(Math.min(2 * intervalMs, TimerDriver.RETRY_DELAY_MS)));
             }
         }
 

@@ -72,6 +72,10 @@ public final class HostedShard implements StateMachine {
             }
             return;
         }
+        if (isRetransmission && request instanceof DataRequest.QueryClient) {
+            // Each copy would become another query to a client that is already slow.
+            return;
+        }
         if (isRetransmission && opensChannels(request) && replica.isDiskFull()) {
             // An open has no effect on messages, so a send that waits for it is definitely not applied.
             responder.accept(createDiskFullFailure(false));
