@@ -16,7 +16,7 @@ export class BodyReader {
   /** @param {Set<string>} keys */
   constructor(keys) {
     /** @type {(key: string) => string} */
-    this.printRead = (key) => (keys.has(key) ? 'decoder.readValue(depth)' : 'decoder.skipValue(depth)');
+    this.printRead = (key) => (keys.has(key) ? 'decoder.readValue(depth)' : 'decoder.skipUnreadValue(depth)');
   }
 
   /** @param {Decoder} decoder */

@@ -268,7 +268,7 @@ export class Decoder extends ByteReader {
   }
 
   /** Checks a value that nothing reads. @param {number} depth */
-  skipValue(depth) {
+  skipUnreadValue(depth) {
     const tag = this.bytes[this.position];
     if (tag === BYTES || tag === LATIN1) {
       this.position++;
