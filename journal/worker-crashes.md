@@ -12,6 +12,9 @@ No run is blamed when its isolate in the shared process is lost. Hooks and code 
 In such a process, as in a long-run lane, a run fails when the third process ends during the same handler, code and mailbox, or the
 same hook call. The count is kept for an hour after its last crash, so further attempts cost one process each.
 
+A SIGTERM is not counted, nor is a SIGKILL while `oom_kill` in `/proc/vmstat` is unchanged since the process started. The exit
+status arrives after the socket closes, so the correction happens at the next crash.
+
 | Rejected | Reason |
 |---|---|
 | Repeating the hook in the shared process | A handler that keeps aborting that process would still decide the verdict. |

@@ -14,18 +14,23 @@ final class CrashHistory {
 
     private record Suspect(String mailbox, String codeHash, Handler handler) {}
 
-    private record Crashes(int count, long lastCrashNs) {}
+    private record Crashes(int count, long lastCrashNs, WorkerProcess lastProcess) {
+/** The exit status arrives after the socket closes, so a kill is discounted only at the next crash. */
+int countOwnCrashes() {
+return count - (lastProcess.isKilledExternally() ? 1 : 0);
+}
+}
 
     /** Returns whether so many processes have ended during this handler of this mailbox that its run has failed. */
-    boolean recordCrash(SlotTable.Entry entry, Handler handler, long nowNs) {
+    boolean recordCrash(SlotTable.Entry entry, Handler handler, WorkerProcess process, long nowNs) {
         while (!crashesBySuspect.isEmpty()
                 && nowNs - crashesBySuspect.firstEntry().getValue().lastCrashNs() > RETENTION_NS) {
             crashesBySuspect.pollFirstEntry();
         }
         Suspect suspect = new Suspect(entry.mailbox, entry.definition.codeHash(), handler);
         Crashes previous = crashesBySuspect.remove(suspect);
-        int count = previous == null ? 1 : previous.count() + 1;
-        crashesBySuspect.put(suspect, new Crashes(count, nowNs));
+        int count = previous == null ? 1 : previous.countOwnCrashes() + 1;
+        crashesBySuspect.put(suspect, new Crashes(count, nowNs, process));
         return count >= MIN_CRASHES_FOR_FAILURE;
     }
 }
