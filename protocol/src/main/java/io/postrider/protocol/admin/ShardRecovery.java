@@ -143,7 +143,8 @@ final class ShardRecovery {
         int shardId = replicas.getFirst().report().shardId();
         replicaCalls.add(router.callNode(node, shardId, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
             if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
-                notLeader.membership().voters().stream()
+                // A learner of the committed membership votes once its promotion is appended.
+notLeader.membership().listMembers().stream()
                         .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
                         .forEach(voter -> trustVoter(voter, shardId));
             }
