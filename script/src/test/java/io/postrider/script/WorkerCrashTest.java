@@ -75,15 +75,16 @@ class WorkerCrashTest {
 
     @Test
     void runFailsOnlyWhenItEndsItsThirdProcess() {
-HandlerWorker worker = engine.openWorker(false);
-for (int crashCount = 1; crashCount <= 3; crashCount++) {
-assertThat(attachGroup(worker, "{ createBriefcase() { " + BUSY_LOOP + ABORT_PROCESS + " } }").join())
-.isInstanceOf(crashCount < 3 ? TaskResult.Evicted.class : TaskResult.Failed.class);
-}
-}
+        HandlerWorker worker = engine.openWorker(false);
+        for (int crashCount = 1; crashCount <= 3; crashCount++) {
+            assertThat(attachGroup(worker, "{ createBriefcase() { " + BUSY_LOOP + ABORT_PROCESS + " } }")
+                            .join())
+                    .isInstanceOf(crashCount < 3 ? TaskResult.Evicted.class : TaskResult.Failed.class);
+        }
+    }
 
-@Test
-void externalKillsNeverFailARun() throws Exception {
+    @Test
+    void externalKillsNeverFailARun() throws Exception {
         HandlerWorker worker = engine.openWorker(false);
         for (int killCount = 1; killCount <= 3; killCount++) {
             assertThat(attachGroup(worker, "{ createBriefcase: () => 0 }").join())

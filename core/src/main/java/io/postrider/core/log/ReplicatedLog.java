@@ -41,4 +41,7 @@ public interface ReplicatedLog {
 
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
+
+    /** Stops all replicas until a forced recovery, because the state of this one differs from the leader's. */
+    void reportDivergence();
 }

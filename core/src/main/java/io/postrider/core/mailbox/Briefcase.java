@@ -7,8 +7,11 @@ import io.postrider.protocol.model.BriefcaseChange.Patch;
 import io.postrider.protocol.model.BriefcaseChange.Whole;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The committed, encoded state of a group: one value, or one value per top-level key. */
@@ -16,12 +19,32 @@ public final class Briefcase {
     // Small values are overwritten in place, so that commits promote nothing to the old generation.
     private static final int MAX_MUTABLE_BYTES = 8 << 10;
 
+    private static final int MAX_HASHED_BYTES = 2 << 10;
+    private static final int CACHE_LINE_BYTES = 64;
+
     private byte[] value = Slice.EMPTY.array();
     private long byteCount;
     private @Nullable Map<String, KeyChange> keys;
 
     public long getByteCount() {
         return byteCount;
+    }
+
+    /** Hashes the size and the first bytes, so that a large briefcase does not stall the event loop. */
+    public long hashPrefix() {
+        CRC32C checksum = new CRC32C();
+        int remainingBytes = (int) Math.min(byteCount, MAX_HASHED_BYTES);
+        if (keys == null) {
+            checksum.update(value, 0, remainingBytes);
+        } else {
+            for (Iterator<KeyChange> fields = keys.values().iterator(); fields.hasNext() && remainingBytes > 0; ) {
+                KeyChange field = fields.next();
+                byte[] encoded = Objects.requireNonNull(field.value());
+                checksum.update(encoded, 0, Math.min(encoded.length, remainingBytes));
+                remainingBytes -= Math.max(encoded.length, CACHE_LINE_BYTES);
+            }
+        }
+        return (byteCount << Integer.SIZE) ^ checksum.getValue();
     }
 
     int prefetch() {

@@ -74,7 +74,11 @@ public final class DataShard implements ShardService {
                 ? attached
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of(), 0);
         long previousClockMs = state.clockMs;
+        state.digests.startEntry(index, Objects.requireNonNull(log).getRecoveryCount());
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
+        if (state.digests.hasMismatch()) {
+            log.reportDivergence();
+        }
         long nowNs = context.loop().getNanoTime();
 
         // A follower applies a failed leader's last entries only after the election, and the clock must not lose that

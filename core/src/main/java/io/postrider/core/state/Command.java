@@ -87,9 +87,9 @@ public sealed interface Command {
 
     /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
     @Tag(5)
-    record Sweep(int bucket, boolean keepsNumbering) implements Command {
+    record Sweep(int bucket, boolean keepsNumbering, StateDigests.@Nullable Digest previousDigest) implements Command {
         public Sweep(int bucket) {
-            this(bucket, true);
+            this(bucket, true, null);
         }
     }
 

@@ -82,7 +82,7 @@ public final class CommandApplier {
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
-            case Command.Sweep sweep -> Sweeper.sweep(state, sweep.bucket(), sweep.keepsNumbering());
+            case Command.Sweep sweep -> Sweeper.sweep(state, sweep);
             case Command.RecordRecovery recovery -> recordRecovery(recovery.count());
             case Command.ForgetDeletion forget -> {
                 state.deletions.remove(forget.mailboxId());

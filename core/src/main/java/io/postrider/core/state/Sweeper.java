@@ -17,12 +17,18 @@ public final class Sweeper {
         return (int) ((mailboxId * 0x9e3779b97f4a7c15L) >>> 60);
     }
 
-    static void sweep(ShardState state, int bucket, boolean keepsNumbering) {
-        Arrays.stream(state.copyMailboxIds())
-                .filter(mailboxId -> getBucket(mailboxId) == bucket)
+    static void sweep(ShardState state, Command.Sweep command) {
+        int bucket = command.bucket();
+        long hash = 0;
+        for (long mailboxId : Arrays.stream(state.copyMailboxIds())
+                .filter(id -> getBucket(id) == bucket)
                 .sorted()
-                .forEach(mailboxId ->
-                        sweepMailbox(state, Objects.requireNonNull(state.findForUpdate(mailboxId)), keepsNumbering));
+                .toArray()) {
+            Mailbox mailbox = Objects.requireNonNull(state.findForUpdate(mailboxId));
+            sweepMailbox(state, mailbox, command.keepsNumbering());
+            hash += StateDigests.hashMailbox(mailbox);
+        }
+        state.digests.recordSweep(state, command, hash);
         if (state.store.markSparsePages()) {
             state.getMailboxes().forEach(mailbox -> mailbox.inbox.compact());
         }

@@ -144,7 +144,7 @@ final class ShardRecovery {
         replicaCalls.add(router.callNode(node, shardId, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
             if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
                 // A learner of the committed membership votes once its promotion is appended.
-notLeader.membership().listMembers().stream()
+                notLeader.membership().listMembers().stream()
                         .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
                         .forEach(voter -> trustVoter(voter, shardId));
             }

@@ -135,6 +135,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public void reportDivergence() {
+        context.getLoop().execute(() -> Objects.requireNonNull(replica).stopDivergedReplica(null));
+    }
+
+    @Override
     public void trustDisk() {
         context.getLoop().execute(() -> Objects.requireNonNull(replica).trustDisk());
     }

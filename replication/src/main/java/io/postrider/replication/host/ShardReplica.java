@@ -427,14 +427,16 @@ final class ShardReplica implements ConsensusListener {
     }
 
     /** Each history may have acknowledged entries, so all members stop and keep their data for the operator. */
-    private void stopDivergedReplica(Peer sender) {
-        if (!log.hasDiverged()) {
+    void stopDivergedReplica(@Nullable Peer sender) {
+        if (!log.hasDiverged() && !isClosed) {
             LOGGER.error("shard {}: {}", log.getShardId(), DIVERGENCE_REASON);
             log.setDiverged(true);
             recovery = null;
             stopConsensus();
             cancelDownload();
-            context.send(sender, new Message.Diverged());
+            if (sender != null) {
+                context.send(sender, new Message.Diverged());
+            }
             spreadMembership();
         }
     }

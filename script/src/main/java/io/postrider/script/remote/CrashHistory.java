@@ -15,11 +15,11 @@ final class CrashHistory {
     private record Suspect(String mailbox, String codeHash, Handler handler) {}
 
     private record Crashes(int count, long lastCrashNs, WorkerProcess lastProcess) {
-/** The exit status arrives after the socket closes, so a kill is discounted only at the next crash. */
-int countOwnCrashes() {
-return count - (lastProcess.isKilledExternally() ? 1 : 0);
-}
-}
+        /** The exit status arrives after the socket closes, so a kill is discounted only at the next crash. */
+        int countOwnCrashes() {
+            return count - (lastProcess.isKilledExternally() ? 1 : 0);
+        }
+    }
 
     /** Returns whether so many processes have ended during this handler of this mailbox that its run has failed. */
     boolean recordCrash(SlotTable.Entry entry, Handler handler, WorkerProcess process, long nowNs) {

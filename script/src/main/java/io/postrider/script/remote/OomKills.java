@@ -16,7 +16,9 @@ final class OomKills {
     /** The counter includes kills at the limit of a cgroup. */
     private static Optional<String> readCounter() {
         try {
-            return Files.readAllLines(Path.of("/proc/vmstat")).stream().filter(line -> line.startsWith("oom_kill ")).findFirst();
+            return Files.readAllLines(Path.of("/proc/vmstat")).stream()
+                    .filter(line -> line.startsWith("oom_kill "))
+                    .findFirst();
         } catch (IOException _) {
             return Optional.empty();
         }

@@ -304,7 +304,8 @@ final class RemoteWorker implements HandlerWorker {
                 return new TaskResult.Preempted(suspectTaskIndex, completedCount);
             }
             SlotTable.Entry entry = slots.getEntry(task.slot);
-            if (!ownsProcess || (hasProcessEnded && !crashes.recordCrash(entry, task.handler, process, loop.getNanoTime()))) {
+            if (!ownsProcess
+                    || (hasProcessEnded && !crashes.recordCrash(entry, task.handler, process, loop.getNanoTime()))) {
                 return new TaskResult.Evicted(suspectTaskIndex);
             }
             return new TaskResult.Failed(

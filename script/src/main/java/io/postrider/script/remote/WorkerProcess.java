@@ -28,8 +28,8 @@ final class WorkerProcess {
     private static final String DIRECTORY_PREFIX = "postrider-worker-";
     private static final Pattern DIRECTORY_NAME = Pattern.compile(DIRECTORY_PREFIX + "(\\d{1,9})-\\d+");
     private static final int SIGKILL_STATUS = 128 + 9;
-private static final int SIGTERM_STATUS = 128 + 15;
-private static final long NODE_HEAP_MIB = Runtime.getRuntime().maxMemory() >> 20;
+    private static final int SIGTERM_STATUS = 128 + 15;
+    private static final long NODE_HEAP_MIB = Runtime.getRuntime().maxMemory() >> 20;
 
     /** The JVM does little work, so these favor its start-up time and footprint, and stop its periodic threads. */
     private static final List<String> JVM_OPTIONS = List.of(
@@ -56,7 +56,7 @@ private static final long NODE_HEAP_MIB = Runtime.getRuntime().maxMemory() >> 20
     private final CompletableFuture<Process> process = new CompletableFuture<>();
     private volatile boolean isUsable = true;
     private volatile boolean isKilled;
-private volatile boolean isKilledExternally;
+    private volatile boolean isKilledExternally;
 
     /** {@code onStuck} is told on another thread if the process asks to be replaced. */
     WorkerProcess(Limits limits, boolean hasLowPriority, Consumer<WorkerProcess> onStuck) {
@@ -81,11 +81,11 @@ private volatile boolean isKilledExternally;
     }
 
     /** Returns whether the process is known to have ended by a signal from another process. */
-boolean isKilledExternally() {
-return isKilledExternally;
-}
+    boolean isKilledExternally() {
+        return isKilledExternally;
+    }
 
-void kill() {
+    void kill() {
         isUsable = false;
         isKilled = true;
         var _ = process.thenAccept(started -> started.toHandle().destroyForcibly());
@@ -99,7 +99,7 @@ void kill() {
                 .resolve("socket");
         try {
             OomKills oomKills = new OomKills();
-Process child = startProcess(socket, limits, hasLowPriority);
+            Process child = startProcess(socket, limits, hasLowPriority);
             process.complete(child);
             deleteStaleDirectories();
             try (BufferedReader lines = child.inputReader()) {
@@ -114,7 +114,7 @@ Process child = startProcess(socket, limits, hasLowPriority);
             }
             isUsable = false;
             int status = child.waitFor();
-isKilledExternally = status == SIGTERM_STATUS || (status == SIGKILL_STATUS && !oomKills.mayHaveOccurred());
+            isKilledExternally = status == SIGTERM_STATUS || (status == SIGKILL_STATUS && !oomKills.mayHaveOccurred());
             if (!socketPath.isDone()) {
                 throw new IOException("it exited with status " + status);
             }

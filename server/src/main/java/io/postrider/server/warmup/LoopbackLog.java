@@ -50,6 +50,11 @@ final class LoopbackLog implements ReplicatedLog {
     }
 
     @Override
+    public void reportDivergence() {
+        throw new IllegalStateException("a single replica cannot diverge");
+    }
+
+    @Override
     public boolean isDiskFull() {
         return false;
     }

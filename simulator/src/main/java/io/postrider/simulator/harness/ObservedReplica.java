@@ -67,6 +67,11 @@ public final class ObservedReplica implements ShardService {
         return snapshotOpen || restoring ? null : readChunks(service.beginSnapshot());
     }
 
+    /** Applies {@code entry} to this replica alone, as a bug or a memory error would change its state. */
+    public void corruptState(Slice entry) {
+        service.apply(appliedIndex, 0, entry, null);
+    }
+
     /** Reads and closes {@code source}. */
     public static List<Slice> readChunks(SnapshotSource source) {
         List<Slice> chunks = new ArrayList<>();
