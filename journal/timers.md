@@ -65,6 +65,7 @@ A period above the commit age still costs one commit per expiration.
 - A failover repeats uncommitted resets, which restarted a silence that had nearly reached its timeout.
 - In two overloaded campaigns with latencies of 33 and 38 s, repeating timers were about 55 s late, which failed the check. A wait for messages
   paused during each repeated query, and retransmissions multiplied the queries. Slow entries also prolonged each hold: in the simulator, a timer was 82 s late at a latency of 1.5 s, and is now under 13 s late. All three are changed, but those runs were not repeated.
+- A gateway searched for a leader only after a poll's hold, just when Python gave up on that poll. The client then looked dead.
 - The gap between two sends is not always a silence: a synchronous sender has one in every outage. `StallDetector` excludes it.
 
 ## Limits

@@ -204,7 +204,9 @@ final class ShardRoute implements LeaderTracker.Listener {
             this.callback = callback;
             longHoldMs = switch (request) {
                 case DataRequest.Execute execute -> execute.getLongHoldMs();
-                case DataRequest.PollQueries _ -> DataRequest.PollQueries.HOLD_MS;
+                // A gateway's poll times out soon after its hold, so an unconfirmed leader must be checked earlier.
+                case DataRequest.PollQueries _
+                when tracker.getConfirmedLeader(MAX_SILENCE_TIMEOUT_MS) != null -> DataRequest.PollQueries.HOLD_MS;
                 default -> 0;
             };
 

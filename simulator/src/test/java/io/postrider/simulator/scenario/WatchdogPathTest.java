@@ -6,6 +6,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
@@ -286,6 +287,30 @@ class WatchdogPathTest {
         scheduler.runFor(5000);
 
         assertThat(alarmCount).isOne();
+    }
+
+    /** An HTTP client gives up on a poll soon after its hold, so a search that starts only then would never finish. */
+    @Test
+    void firstPollFindsTheSuccessorOfAFrozenLeaderWithinItsHold() {
+        int shardId = scenario.history.findMailbox("rig").shardId;
+        SimulatedClient gateway = cluster.addClient(Role.OPERATOR);
+        cluster.await(gateway.operations().getStatus());
+        scenario.getMachine(0).pause();
+        scheduler.runFor(3000);
+
+        Set<Long> polledNodeIds = new HashSet<>();
+        cluster.getNetwork().addFilter((_, destination, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.PollQueries) {
+                polledNodeIds.add(destination.getNodeId());
+            }
+            return true;
+        });
+        gateway.router().callShard(shardId, new DataRequest.PollQueries(1, List.of()), _ -> {});
+        scheduler.runFor(DataRequest.PollQueries.HOLD_MS);
+
+        assertThat(polledNodeIds)
+                .contains(cluster.findLeader(shardId).getNode().getInfo().id());
     }
 
     enum Delay {
