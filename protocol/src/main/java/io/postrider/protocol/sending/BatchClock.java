@@ -11,11 +11,14 @@ import java.util.concurrent.TimeUnit;
  * journal/batch-once.md.
  */
 public final class BatchClock {
+    /** CPU pressure lengthens no batch or log entry beyond this size, at which its fixed cost is small. See journal/moving-tail.md. */
+    public static final int AMORTIZED_BATCH_BYTES = 128 << 10;
+
     private static final long MIN_INTERVAL_NS = 1L << 19;
     static final long MAX_INTERVAL_NS = 1L << 24;
     private static final int CLIENT_ROUND_TRIP_COUNT = 4;
 
-    private static final long MAX_SATURATED_INTERVAL_NS = 1L << 26;
+    static final long MAX_SATURATED_INTERVAL_NS = 1L << 26;
     /** Lets a client collect the messages of its producer threads before a batch that is due at the same time. */
     static final long TIMER_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
@@ -57,12 +60,12 @@ public final class BatchClock {
     }
 
     /** Returns when the batch follows that a stream with a response time of {@code roundTripNs} sent at {@code sentAtNs}. */
-    long getNextBatchNs(long sentAtNs, long roundTripNs) {
-        return sentAtNs + getDelayNs(sentAtNs, getIntervalNs(roundTripNs));
+    long getNextBatchNs(long sentAtNs, long roundTripNs, long fillTimeNs) {
+        return sentAtNs + getDelayNs(sentAtNs, getIntervalNs(roundTripNs, fillTimeNs));
     }
 
-    void recordStreamBatch(long roundTripNs) {
-        shortestIntervalNs = Math.min(shortestIntervalNs, getIntervalNs(roundTripNs));
+    void recordStreamBatch(long roundTripNs, long fillTimeNs) {
+        shortestIntervalNs = Math.min(shortestIntervalNs, getIntervalNs(roundTripNs, fillTimeNs));
     }
 
     /** Returns a minimum that slowly forgets earlier samples. {@code previousNs} is 0 before the first. */
@@ -70,10 +73,16 @@ public final class BatchClock {
         return Math.min(sampleNs, previousNs == 0 ? MAX_INTERVAL_NS : previousNs + previousNs / 64);
     }
 
-    private long getIntervalNs(long roundTripNs) {
+    /** Returns the time in which a stream collects {@link #AMORTIZED_BATCH_BYTES}. It falls at once and rises gradually. */
+    static long updateFillTimeNs(long previousNs, long elapsedNs, long byteCount) {
+        long sampleNs = Math.min(elapsedNs, 4 * MAX_SATURATED_INTERVAL_NS) * AMORTIZED_BATCH_BYTES / byteCount;
+        return Math.clamp(Math.min(sampleNs, previousNs + previousNs / 4), MAX_INTERVAL_NS, MAX_SATURATED_INTERVAL_NS);
+    }
+
+    private long getIntervalNs(long roundTripNs, long fillTimeNs) {
         return Long.highestOneBit(Math.max(
                 Math.clamp(roundTripCount * roundTripNs, MIN_INTERVAL_NS, MAX_INTERVAL_NS),
-                Math.min(loop.getPressureDelayNs(), maxPressureDelayNs)));
+                Math.min(loop.getPressureDelayNs(), Math.min(fillTimeNs, maxPressureDelayNs))));
     }
 
     private long getDelayNs(long fromNs, long intervalNs) {

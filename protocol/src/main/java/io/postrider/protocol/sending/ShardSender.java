@@ -52,6 +52,8 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
 
     private long firstReadyAtNs;
     private long minRoundTripNs;
+    private long fillTimeNs = BatchClock.MAX_SATURATED_INTERVAL_NS;
+    private long bytesSinceCompleteBatch;
     private boolean urgent;
     private boolean awaitsAdmission;
     private boolean isAdmitted;
@@ -122,7 +124,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
     }
 
     private void sendDueBatches() {
-        long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, minRoundTripNs);
+        long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, minRoundTripNs, fillTimeNs);
         boolean isEarly = isStream() && context.loop.getNanoTime() - dueNs < 0;
         boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT && tryAdmitBatch();
         while (!readyChannels.isEmpty()
@@ -217,14 +219,19 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
         }
         long sentAtNs = context.loop.getNanoTime();
         lastBatchAtNs = sentAtNs;
+        bytesSinceCompleteBatch += writer.getSize();
         if (readyChannels.isEmpty()) {
+            // The stream of a mailbox that has just moved here starts with an urgent batch.
+            long elapsedNs = isUrgent ? BatchClock.MAX_INTERVAL_NS : sentAtNs - lastCompleteBatchAtNs;
+            fillTimeNs = BatchClock.updateFillTimeNs(fillTimeNs, Math.max(0, elapsedNs), bytesSinceCompleteBatch);
+            bytesSinceCompleteBatch = 0;
             lastCompleteBatchAtNs = sentAtNs;
         }
         lastMessageCount = messageCount;
         bytesByBatch.put(batch, writer.getSize());
         bytesInFlight += writer.getSize();
         if (isStream() && minRoundTripNs > 0) {
-            context.batchClock.recordStreamBatch(minRoundTripNs);
+            context.batchClock.recordStreamBatch(minRoundTripNs, fillTimeNs);
         }
         if (!connectingShardIds.isEmpty()) {
             connectingShardIds = connectingShardIds.stream()

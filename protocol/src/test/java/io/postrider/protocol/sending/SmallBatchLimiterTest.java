@@ -46,15 +46,25 @@ class SmallBatchLimiterTest {
     }
 
     @Test
+    void keepsIntervalOfLargeStreamUnderPressure() {
+        loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(120);
+        long smallFillNs = BatchClock.updateFillTimeNs(1L << 26, 1L << 24, 4000);
+        long largeFillNs = BatchClock.updateFillTimeNs(1L << 26, 1L << 24, 90_000);
+        assertThat(clock.getNextBatchNs(0, 5_000_000, smallFillNs)).isEqualTo(1L << 26);
+        assertThat(clock.getNextBatchNs(0, 5_000_000, largeFillNs)).isEqualTo(1L << 24);
+    }
+
+    @Test
     void lengthensIntervalOfClientsOnlyUnderPressure() {
-        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 21);
+        assertThat(clock.getNextBatchNs(0, 1_000_000, Long.MAX_VALUE)).isEqualTo(1L << 21);
         loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(40);
-        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 25);
-        assertThat(new BatchClock(loop, false).getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 19);
+        assertThat(clock.getNextBatchNs(0, 1_000_000, Long.MAX_VALUE)).isEqualTo(1L << 25);
+        assertThat(new BatchClock(loop, false).getNextBatchNs(0, 1_000_000, Long.MAX_VALUE))
+                .isEqualTo(1L << 19);
         assertThat(offerBatches(100)).anyMatch(batch -> batch.waitMs > 0);
         loop.pressureDelayNs = 0;
         loop.runUntil(loop::isIdle);
-        assertThat(clock.getNextBatchNs(0, 1_000_000)).isEqualTo(1L << 21);
+        assertThat(clock.getNextBatchNs(0, 1_000_000, Long.MAX_VALUE)).isEqualTo(1L << 21);
         assertThat(offerBatches(1000)).allMatch(batch -> batch.waitMs == 0);
     }
 

@@ -88,11 +88,21 @@ final class Isolate implements AutoCloseable {
         V8RuntimeOptions.V8_FLAGS
                 .setAllowNativesSyntax(false)
                 .setMaxOldSpaceSize(options.maxHeapMib())
-                .setCustomFlags(String.join(" ", FLAGS));
+                .setCustomFlags(String.join(" ", listFlags()));
         if (!V8Host.getV8Instance().isLibraryLoaded()) {
             throw new IllegalStateException(
                     "cannot load V8", V8Host.getV8Instance().getLastException());
         }
+    }
+
+    private static List<String> listFlags() {
+        List<String> flags = new ArrayList<>(FLAGS);
+        if (Runtime.getRuntime().availableProcessors() == 1) {
+            // An arriving mailbox deoptimizes code, and Maglev compiles it again at less cost. See
+            // journal/moving-tail.md.
+            flags.add("--no-turbofan");
+        }
+        return flags;
     }
 
     /** Returns the buffer for a request of {@code byteCount} bytes. */

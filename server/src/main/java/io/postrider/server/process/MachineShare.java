@@ -91,6 +91,11 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
      */
     private static final List<String> WHOLE_CORE_OPTIONS = List.of(
             "-XX:CompileThresholdScaling=0.02",
+            // The compiler yields to messages. The JVM warns of missing privileges, which a lower priority does not
+            // need.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:CompilerThreadPriority=10",
+            "-XX:-PrintWarnings",
             "-Xms128m",
             "-Xmn48m",
             "-XX:SurvivorRatio=4",

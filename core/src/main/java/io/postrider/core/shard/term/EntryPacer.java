@@ -1,5 +1,6 @@
 package io.postrider.core.shard.term;
 
+import io.postrider.protocol.sending.BatchClock;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -72,8 +73,9 @@ final class EntryPacer {
 
     void updatePressure(long nowNs, long pressureDelayNs) {
         double bytesPerNs = (double) messageBytes / (1 + Math.max(messageGapNs, nowNs - lastMessageEntryNs));
-        pressureIntervalNs = (long)
-                (Math.min(pressureDelayNs, MAX_PRESSURE_INTERVAL_NS) * Math.min(1, bytesPerNs / BUSY_BYTES_PER_NS));
+        double intervalNs =
+                Math.min(pressureDelayNs, MAX_PRESSURE_INTERVAL_NS) * Math.min(1, bytesPerNs / BUSY_BYTES_PER_NS);
+        pressureIntervalNs = (long) Math.min(intervalNs, BatchClock.AMORTIZED_BATCH_BYTES / bytesPerNs);
     }
 
     void onEntryApplied(long elapsedNs) {
