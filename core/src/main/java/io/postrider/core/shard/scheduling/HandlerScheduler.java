@@ -238,11 +238,20 @@ public final class HandlerScheduler {
                             effects,
                             task.handler != Handler.MESSAGE
                                     || effects.isEmpty()
-                                    || timers.gate.forwardSilence(group.mailbox, task.firstOffset, effects));
+                                    || timers.gate.forwardSilence(
+                                            group.mailbox,
+                                            group.mailbox.readerOffsets.toInboxOffset(task.firstOffset),
+                                            effects));
                     changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
                 }
             }
-            case TaskResult.Deferred _ -> {}
+            case TaskResult.Deferred _ -> {
+                // Planning may have skipped the remaining events, which leaves the group without work but with a
+                // commit.
+                if (group.hasUncommittedRuns()) {
+                    commitTimer.addGroup(group);
+                }
+            }
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);
                 rollBack(group);
