@@ -31,6 +31,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +75,7 @@ class DeletionTest {
         MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
         SimulatedClient client = cluster.addClient(Role.OPERATOR);
         cluster.await(client.operations().describeMailbox("rig"));
-        SimulatedNetwork.FrameFilter filter = (_, to, _, _, _) -> !to.equals(client.endpoint());
+        SimulatedNetwork.FrameFilter filter = createAnswerFilter(client);
         if (isAnswerLost) {
             cluster.getNetwork().addFilter(filter);
         } else {
@@ -95,11 +96,11 @@ class DeletionTest {
     }
 
     @Test
-    void refusalByASuccessorDoesNotDenyAChangeOfTheDeletedMailbox() {
+    void successorDoesNotDenyAChangeOfTheDeletedMailbox() {
         MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
         SimulatedClient client = cluster.addClient(Role.OPERATOR);
         cluster.await(client.operations().describeMailbox("rig"));
-        SimulatedNetwork.FrameFilter filter = (_, to, _, _, _) -> !to.equals(client.endpoint());
+        SimulatedNetwork.FrameFilter filter = createAnswerFilter(client);
         cluster.getNetwork().addFilter(filter);
 
         CompletableFuture<?> attachment =
@@ -109,9 +110,22 @@ class DeletionTest {
         scenario.createMailbox("rig", scenario.getMachine(0), "check");
         cluster.getNetwork().removeFilter(filter);
 
-        assertThat(scenario.assertFailure(attachment, ErrorCode.GROUP_CONFLICT, "rig")
+        assertThat(scenario.assertFailure(attachment, ErrorCode.MAILBOX_NOT_FOUND, "rig")
                         .getOutcome())
                 .isEqualTo(PostriderException.Outcome.UNKNOWN);
+    }
+
+    /** Drops all frames to {@code client} from its next operation on, so that it can still resolve the name. */
+    private static SimulatedNetwork.FrameFilter createAnswerFilter(SimulatedClient client) {
+        AtomicBoolean isOperationSent = new AtomicBoolean();
+        return (from, to, type, frame, _) -> {
+            if (from.equals(client.endpoint())
+                    && type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute) {
+                isOperationSent.set(true);
+            }
+            return !(isOperationSent.get() && to.equals(client.endpoint()));
+        };
     }
 
     /** With 40 jobs, the dispatcher bypasses most of its routes before the wait. */

@@ -80,18 +80,21 @@ class HeapLimitsTest {
     @Test
     void shortageDoesNotRefuseTheRetransmissionOfALoggedAttach() {
         SimulatedNode node = cluster.findLeader(rig.shardId).getNode();
+        List<SimulatedMachine> followers = cluster.getMachines().subList(1, 3);
         List<Runnable> deliveries = new ArrayList<>();
         cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
             if (type == FrameType.REQUEST
                     && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute) {
+                if (deliveries.isEmpty()) {
+                    followers.forEach(SimulatedMachine::pause);
+                }
                 deliveries.add(delivery);
             }
             return true;
         });
-        List<SimulatedMachine> followers = cluster.getMachines().subList(1, 3);
-        followers.forEach(SimulatedMachine::pause);
         CompletableFuture<?> attachment =
                 scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "version 1"));
+        cluster.waitUntil("the attach is sent", () -> !deliveries.isEmpty());
         scenario.scheduler.runFor(100);
 
         node.setLiveHeapBytes(HEAP_BYTES / 10 * 9);
