@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -216,12 +217,12 @@ class WatchdogPathTest {
 
     /** The gap between two of its messages is as long as the outage. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void deviceThatAwaitsEachAcknowledgementRaisesNoAlarm(int runningMachineCount) {
+    @CsvSource({"0, 3000", "1, 3000", "0, 900", "1, 900"})
+    void deviceThatAwaitsEachAcknowledgementRaisesNoAlarm(int runningMachineCount, int pauseMs) {
         awaitsAcknowledgements = true;
         startDevice(List.of("rig"));
         cluster.getMachines().stream().skip(runningMachineCount).forEach(SimulatedMachine::pause);
-        scheduler.runFor(900);
+        scheduler.runFor(pauseMs);
         cluster.getMachines().forEach(SimulatedMachine::resume);
 
         assertAlarmsOnlyAfterSilence(1);
