@@ -54,6 +54,10 @@ Times are p50 / p99 in milliseconds.
 
 The last two rules were not measured alone.
 
+Three runs of 4f07e54 on 100 machines, with fresh seeds and without class archives, were **not exact**. They handled about the offered rate, but
+the p99 of their 10 s periods was 8 to 24 s. Two had timers over 60 s late, which fd1c6bc addresses; they were not repeated. Seed 1691941406 had false alarms of two rigs
+whose devices had changed sites. The probable cause is a new channel's late first message; it was not traced.
+
 ## What remains
 
 The host allows about 82% of a core. On 100 machines, one that led no shard was saturated by its devices (33%), its followers (21%), tunnels (24%)

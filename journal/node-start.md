@@ -27,6 +27,10 @@ The target of 3 s for a restart is missed. The launcher takes 0.9 CPU seconds. O
 and the loop 0.4. Default compile thresholds moved 0.3 s from C1 to the interpreter. About 250 classes are still loaded or generated
 at start. The effect on the first minute's latency was not measured.
 
+On 25 one-core machines with seven nodes each, commit 6270324 was healthy after about 42 s. A seed's primary node listened only after 14 s, and C1 took about 40% of
+the CPU time. With over three nodes per core, secondary nodes therefore wait 7 s at a first start too. All secondary nodes skip the move warm-up, and the TLS key no longer
+passes through a PKCS12 store. The gain of these changes was not measured.
+
 Mistakes:
 
 - The first training killed its nodes. A JVM lists resolved call sites only at a normal exit, so about 950 classes, mostly lambdas, stayed outside.
