@@ -29,11 +29,12 @@ Worker times are from one isolate with 16,667 mailboxes and batches of 6,000 mes
 | Strings and bytes that `onMessage` cannot read are skipped (`projection.js`): `peer`'s worker | About 500 ns per message | 250 to 310 |
 | The same: the workers' share of the servers' CPU time | 20% | 13%; the release has 10% |
 | The same with the campaign's handlers | 1,200 to 1,400 ns | No measurable gain |
-| No prediction while admission delays batches | The pass takes 5.2% of a node, of which 1.9 points only move from apply | Throughput not measured alone |
+| No prediction while admission delays batches | The pass takes 5.2% of a node, of which 1.9 points only move from apply | 4.3%, so the rule rarely applied in the first 7 s of that overload |
 | Groups are queued only when a batch can start: share of queueing and planning | 9.6% | About 9%, within the noise |
 | Record codecs write strings, arrays, enums and empty lists without interface calls | | No gain visible in the profile |
 
-Prediction used to stop above 1,024 tasks per batch. It now stops while senders are slowed, because they then wait for throughput. That needs no constant.
+Prediction used to stop above 1,024 tasks per batch. It now stops while senders are slowed, because they then wait for throughput. That needs no constant,
+but it saves less than the threshold did, under which the pass took 0.8%. Why admission delayed so few batches is not traced.
 
 ## Wrong guesses and rejected changes
 
@@ -57,3 +58,23 @@ With the batch limit and projection, but still always predicting, `4f851f5` hand
 
 The profile is otherwise flat. Its largest items are cache misses on inboxes (4.3%) and the mailbox table (3.7%). These differences and the worker explain
 about two thirds of the gap. The remainder is not traced.
+
+On 12 cores that the nodes shared with the generator, offered 4 million messages/s, `1388aa2` handled 2.01, 2.39 and 2.45 million. The release handled
+2.91, 2.67 and 2.92 in alternate runs. Per CPU second that is 349,000 to 395,000 against 415,000 to 434,000. Other jobs used the same disk.
+
+## Kafka Streams
+
+Alternating searches at `1388aa2` on a dedicated 32-core machine, all exact. Kafka ran without fsync, and only with the commit interval of the earlier
+comparison. The host was busy during its first search, so that round favours Postrider. The target of twice the rate is **missed**.
+
+```sh
+flags='--server-cpus 0-11 --generator-cpus 12-23 --duration-seconds 10 --json'
+benchmarks/kafka-streams/run --commit-intervals-ms 500 --initial-rate 2200000 $flags
+bin/postrider bench peer --initial-rate 4200000 $flags
+```
+
+| | Million messages/s sustained | Per CPU second | p99 of the worst window, ms |
+|---|---|---|---|
+| Kafka Streams | 2.14, 2.99, 3.08 | 205,000, 257,000, 285,000 | 1,169, 817, 1,276 |
+| Postrider | 4.09, 3.68, 3.98 | 362,000, 380,000, 381,000 | 427, 733, 785 |
+| Ratio | 1.9, 1.2, 1.3 | 1.8, 1.5, 1.3 | |
