@@ -19,7 +19,7 @@ class PreemptionTest {
                 Selector.of("rig"),
                 HandlerRuntime.defineGroup("messages", "version 1", Handler.MESSAGE.getMask(), null)));
         scenario.waitUntilHandled("rig");
-        scenario.cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 100));
+        scenario.cluster.getHandlers().setFaults(new EngineFaults(1, 1, 0, 100));
 
         scenario.moveMailbox("rig", scenario.getMachine(1));
         scenario.scheduler.runFor(5000);
