@@ -63,7 +63,7 @@ was lost. That is the case above, which the simulated operator had recognized on
 
 ## Format 2 and predicted messages
 
-17 of 100,000 seeds failed at 0cc976fe, and 3 of another 100,000 at 55e8380b. Those three are [open](open-problems.md). These were fixed, some from smaller runs:
+17 of 100,000 seeds failed at 0cc976fe, and 3 of another 100,000 at 55e8380b. The next section has those three. These were fixed, some from smaller runs:
 
 | Seed | Cause |
 |---|---|
@@ -73,3 +73,17 @@ was lost. That is the case above, which the simulated operator had recognized on
 | Ten, such as 1014074 | A wait took a pause for unapplied effects for dead letters, and threw on their empty list. |
 | 1085988 | A failed attempt on a predicted message counted for the next message at that offset. |
 | 1092375, 1093849 | The checker was wrong: a recreated mailbox must refuse to delete letters that were listed for its predecessor. |
+
+## Replay, params and rebalancing
+
+With these in the workload, 20,400 seeds passed at 111bb35, 2 of 72,000 failed at 188f30f, and 12,000 passed at 980207a.
+
+| Seed | Cause | Scripted test |
+|---|---|---|
+| 2064598 | An expired channel fenced nobody. One without messages was even removed. | `ChannelApplierTest` |
+| 2004937, 2050789 | The directory's timeout response dropped `existed`, so a second create took the first one's reservation for its own. We had wrongly blamed the overlapping delete. | `CreateRetryTest` |
+| 3116405 | `recover` looked for unlisted voters only. The missing one was a learner whose promotion was not committed. | None |
+| 3118224 | Planning skipped a replay for another group, and the worker deferred the empty task. The group never committed, so the backlog stayed full. | `PreemptionTest` |
+
+`MoveThrottlingTest` saw no throttling for 1 of seeds 1 to 6. `OutgoingMove` ignores proposed messages when it decides to depart,
+which may be the cause. That is not confirmed.
