@@ -55,3 +55,15 @@ The collector's log gave the real cause. A run "retained" 197 MiB just as a coll
 40 MiB. The watchdog read the current value and then the baseline, and the collection fell between the two readings. It now
 reads the baseline first. Growth that other threads cause during a run can still be charged to it, if the run itself has
 allocated as much.
+
+## On V8 with free cores
+
+`bench isolation --rate 30000 --duration-seconds 15` at `f610f9e`, once on each of two eight-core virtual machines: p99 of the healthy mailboxes.
+
+| Handler | 1 mailbox, ms | 3,000 mailboxes, ms |
+|---|---|---|
+| Slow | 19, 13 | 22, 37 |
+| Looping | 14, 12 | 40, 23 |
+| Allocating | 15, 11 | 32, 20 |
+
+The earlier 101 and 169 ms came from five cores of a busy machine, so this is no measured gain.

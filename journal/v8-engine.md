@@ -73,8 +73,8 @@ the message path, and the release was not yet warm.
   lengthen this, because timeouts count CPU time.
 - **Aborts.** `'7'.repeat(2e8).split('')` ends V8's process, and a bystander waited 430 ms for the next. A spare process would cost
   40 MiB per node, and was not built.
-- **Lines.** V8 gives no stack for a terminated run, and Javet's inspector waits for the isolate's lock. So a timeout names the
-  handler's first line.
+- **Lines.** V8 gives no stack for a terminated run, and Javet's inspector waits for the isolate's lock. So the workers of long runs
+  record each statement's number (`LineTracer`), at a cost that was not measured.
 - Reporting each task's start, to attribute crashes, cost 5 us per run. It now starts after two unexplained crashes.
 
 A worker starts in about 0.3 s of CPU time, mostly class loading. A shorter class path made no difference.

@@ -30,3 +30,16 @@ All runs were exact. Each is a single run on a host that other jobs kept busy. T
 | 353946914 | The same, at the same rate | `8cf598d`, V8 | 11,352 | 2,343 / 541 |
 | 1705984805 | Four one-core machines, with one node each | `8cf598d` | 75,568 | 688 / 268 |
 | 972446976 to 972446984 | Three four-core machines on shared CPUs, with one node each | `8cf598d` | Fixed at 1,500 | 22-490 / 10-192 |
+
+## Twenty fresh shapes
+
+Each shape ran once, with its generator, on an eight-core virtual machine. The rounds have different seeds, so they do not compare the commits.
+
+| Commit | Seeds | Results | p99 within 150 ms | Worst p99 with own CPUs / shared CPUs, ms |
+|---|---|---|---|---|
+| `6270324` | 992775296 to 992775315 | 18; two were not awaited | 7 | 2,748 / 2,327 |
+| `f610f9e` | 544372758 to 544372777 | 19 | 3 | 9,904, not sustained / 1,825 |
+
+- Seed 544372760 missed the gate: one of 2,052 moves failed because its destination failed over, without an injected fault.
+- The two worst shapes of the second round (544372772 and 544372776) set a timer per forwarded message. The other 14 misses had 254 to 696 ms.
+- All 16 misses have bursts. By calculation, a burst of six times the rate queues for 91 ms, so bursts alone do not explain them. No floor was measured.

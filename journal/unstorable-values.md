@@ -1,0 +1,23 @@
+# Values that a briefcase cannot store
+
+## Problem
+
+A run that stored a closure failed only if a commit came before the run that removed it. Some properties were lost on reload, and
+a constant could hold the time at which its worker evaluated it.
+
+## Decision
+
+The binding scans the tokens of a definition's functions. Code that could create an unstorable value encodes its briefcase after
+each run. Other code skips the descriptor checks at commits. Neither effect on speed was measured alone.
+Built-in objects and `ctx` are stored as constants, because no scan can exclude `table[name]`.
+
+| Not built | Reason |
+|---|---|
+| Checking all code after each run | It costs the size of the briefcase per message. |
+| Analyzing the syntax tree | A cold leader would have to load the parser before its first run. |
+
+## A failure
+
+A `Proxy` in the prototype chain of typed arrays observed new named properties. The guess that element stores ignore that chain was
+wrong, and was not measured before `7cdbd53`: the worker's cost per message rose from 370 to 1,250 ns in `peer`. `4f851f5` probes
+the names in the source text instead, so a computed name on an array above 1,024 elements is still lost.
