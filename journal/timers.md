@@ -72,6 +72,7 @@ A period above the commit age still costs one commit per expiration.
 
 [The guarantees](../docs/guarantees.md#timers) list the conditions. The budget for meshes and the loss of a silence at a shared relay are matters of cost, and not undecidable.
 
-- The black-box check's `recover` fault still gave a Python device one false alarm in 1 of 2 runs, at a load average near 50. The cause is not traced.
+- The black-box check's `recover` fault gave Python devices false alarms 30 s after their due times. That was the limit for a client that answers but
+  does not deliver, which is now 10 minutes.
 - Timers wait for as long as senders are refused, and repeating ones are merged during each hold.
 - After an expiration fails, the others of its tick run one per task.

@@ -314,6 +314,20 @@ class WatchdogPathTest {
                 .contains(cluster.findLeader(shardId).getNode().getInfo().id());
     }
 
+    /** A gateway cannot locate a mailbox while its directory shard has no quorum. */
+    @Test
+    void clientThatAnswersButCannotDeliverForAMinuteRaisesNoAlarm() {
+        startDevice(List.of("rig"));
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append);
+        cluster.getNetwork().addFilter(filter);
+        scheduler.runFor(60_000);
+        cluster.getNetwork().removeFilter(filter);
+        scenario.waitUntilAnswered(streams.getFirst());
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
     enum Delay {
         FROZEN_DEVICE,
         RESTARTED_DEVICE,

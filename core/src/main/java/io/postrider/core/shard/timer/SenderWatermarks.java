@@ -77,7 +77,7 @@ final class SenderWatermarks extends WatermarkSource {
             Channel channel = findChannel();
             if (channel == null
                     || channel.getLastSequence() >= targetSequence
-                    || stalledMs > TimerDriver.MAX_STALL_MS
+                    || stalledMs > TimerDriver.MAX_OUTAGE_MS
                     || !round.isOpen()) {
                 if (--round.openQueryCount == 0) {
                     round.finishRound();

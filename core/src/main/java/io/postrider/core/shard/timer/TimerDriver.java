@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the tick's event. A timer that a handler keeps postponing costs one check per delay, and no log entry.
  */
 public final class TimerDriver {
-    /** Timers stop waiting for a client or relay that responds but does not deliver for this long. */
+    /** Timers stop waiting for a relay that is stuck, or a client that polls but ignores a query, for this long. */
     public static final int MAX_STALL_MS = 30_000;
 
     /** Timers stop waiting for a shard that does not respond for this long, because it may be lost for good. */
