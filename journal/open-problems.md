@@ -4,43 +4,45 @@
 
 ## Wrong verdicts and silent effects
 
-- **False alarms of Python devices.** One request carries all mailboxes of a sender, so an unreachable mailbox stalls the others for seconds, and
-  their owners cannot see that. The black-box check had 30 such alarms in a double fault and 13 during a clone, so `verification/local_run.py` fails.
-- **Fencing ends when a channel expires** (seed 2064598 at 55e8380b). An older instance of a named sender can then open the channel and send, because
-  `ChannelApplier.checkReopening` ignores the generation of an expired channel.
-- **`createMailbox` returned although its groups were never attached** (seeds 2004937 and 2050789). Both overlap a bulk delete during a long outage.
-  Probably the delete removed the reserved name before its installation, which `CreationDispatcher` counts as created and deleted. That is not confirmed.
-- **Missed alarms.** Messages carry no send time. A silence that lies inside an outage is not seen. Nor is one that ends while timers wait, if the
-  device uses HTTP or a relay, or the mailbox has several senders, a new owner, or has sent in the last two minutes.
-- **Other false alarms** remain possible behind more than 2,048 upstream mailboxes (16 while a shard needs over 4,000 queries/s), on channels beyond a
-  mailbox's newest 1,024, behind an HTTP load balancer, above 16,384 recent redirects per shard, after upstream delays of over 30 s, and after an
-  isolation of under 100 ms that loses the device's frames (1 of 70 seeds). The random case of `WatchdogTest` is too weak: it omits the faults on
-  clients' links that found this, degraded networks, and the final history check.
-- A named property of a typed array above 1,024 elements is lost on reload, as are non-enumerable properties of arrays, Maps and Sets, and attributes
-  of array elements. Another value that cannot be stored fails only if a commit sees it.
-- State in a package's private variables, in Java library objects, or from a clock in an initializer is not detected.
-- Three outside kills of a worker during the same hook or handler count as a failed run, and ten failed worker starts as a veto.
-- A call by name that lost its answer can apply to a deleted mailbox and again to its successor.
-- Divergence is detected in logs, not in state, and not before the leader's stored log.
-- After a forced recovery, following `logs` can skip lines, and handlers' offsets differ from subscribers'.
+- **The main job on 100 machines was not exact** in three overloaded runs of 4f07e54. Two had timers over 60 s late; fd1c6bc fixes one cause, but they were not
+  repeated. Seed 1691941406 had two false alarms after devices changed sites, probably from a new channel's late first message.
+- **False alarms of Python devices.** Four runs of `local_run.py --faults recover` had 0, 2, 1 and 0, each after a client had been unable to deliver for 30 s.
+  That limit is now 10 minutes, which only the simulator has checked.
+- **Other false and missed alarms** are the [conditions of the timer guarantees](../docs/guarantees.md#timers). These can be removed: the budget for upstream
+  links, a device that waits in `flush` for another shard, and silences that end after a handler backlog, at a relay, over plain HTTP or after 10 s of waiting.
+  Since e17251e, a watchdog on a repeating timer also misses a client that is frozen for under 6 s.
+- **Upgrade.** A group of 0.4.0 whose source text reads the clock in a constant is suspended, so `scenario_upgrade` fails. Only new code should be refused.
+  A repeated create is refused for a mailbox of format 1 whose group was replaced since.
+- A property with a computed name on a typed array above 1,024 elements is lost on reload. Size and depth limits, and Java values that cannot be stored,
+  fail only if a commit sees them. State in a package's private variables or in Java library objects is not detected.
+- A repeated `POST /v1/channels` without a generation got `SENDER_FENCED`, perhaps from its own delayed copy.
 
 ## Speed
 
-- `peer` is 20% slower than in release 0.4.0, because of the V8 path. With one core per node and 600,000 messages/s its p99 was 706 to 1,304 ms; the
+- **Flushes are slower than at 6270324.** In the black-box check on six machines, the p99 of a flush to 24 mailboxes rose from 0.33 s to 3.1 s at 111bb35, and
+  to 3.9 and 5.4 s at f610f9e. It is not bisected. Suspects: messages that wait for timers (e17251e), encoding after each run (7cdbd53), and CPU pressure (111bb35).
+- [Batching by CPU pressure](cpu-pressure.md) helps at 20,000 messages/s per machine, but [on 30 machines](moving-tail.md) no build with it beat 6270324, and
+  most had a higher median. Its final form has not run the main job. It does not see a container's CPU quota.
+- Only 3 of 19 fresh shapes had a p99 within 150 ms. The worst two have `deadlines` timers: 9,904 ms (seed 544372772) and 1,825 ms (544372776).
+  In a twentieth (544372760), a false failover made a move fail.
+- In an hour of churn, resident memory grew from 1.8 to 4.6 GiB. Heap expansion is the probable cause.
+- The costs of asking clients before each tick, and of encoding a package's briefcase after each run, are not measured at full load.
+- [One large machine](large-machine-latency.md) is limited by its event loops. No missed latency target is traced to a floor.
+- `peer` is [12 to 21% slower](peer-throughput.md) than in release 0.4.0. With one core per node and 600,000 messages/s its p99 was 706 to 1,304 ms; the
   release had 147 ms in the only run of three that ended within a minute.
 - A script's `send` and `poll` have 50 to 80% of their earlier rate, and a quarter for arrays of small objects.
 - A device machine saturates on small batches to many shards; see [the options](sender-fan-out.md). The tail while moving comes from hot mailboxes on
   saturated cores. Set-up on 999 machines takes 40 s.
-- Predicted messages have shown a gain only in the simulator. The threshold that stops them on a saturated shard has no test.
+- Predicted messages have shown a gain only in the simulator. The rule that stops them on a saturated shard has no test.
 
 ## Handlers
 
 - Java handlers allocate in the node's heap without a reservation, so they can still halt a node with a small heap.
 - A shard that cannot commit a large result can delay the large results of the node's other shards.
-- With 3,000 looping or allocating mailboxes, the others had a p99 of 101 and 169 ms; the target is 100. A built-in that aborts V8 stalls
+- With 3,000 looping or allocating mailboxes, the others had a p99 of 101 and 169 ms on five busy cores, and 20 to 40 ms on eight; the target is 100. A built-in that aborts V8 stalls
   the node's other groups for about 0.4 s. On saturated cores, finding and repairing a loop took 13 to 25 s.
 - `replaceGroup` repairs looping groups only with `immediate`. A full outbox pauses all groups of its mailbox.
-- With 1% dead letters, a cold mailbox handles 28,000 to 69,000 messages/s; the target is 50,000.
+- With 1% dead letters, a cold mailbox handles 34,000 to 43,000 messages/s; the target is 50,000.
 - A watchdog adds 2 to 4% of CPU. Its bound of 10% on latency is not shown. A repeating timer costs a commit per expiration.
 - Each commit compares a large typed array in full (7 to 9 ms per 10 MB), and replicates a changed string whole.
 - Shared objects nested deeper than 256 run and move, but clients cannot decode them.
@@ -48,10 +50,11 @@
 
 ## Failures
 
+- With 2% packet loss, a wait for 64 MiB of a handler's sends took 92 and 107 s. `planMoves` once lost its traffic after 56 s, and the scenario that drains a full disk failed once.
 - Saturated machines cause false failovers. One spare can get all replicas of a lost machine, which raises latency to 1.5 s.
 - With 200,000 mailboxes on three nodes, a killed node took 45 and 62 s to lead all its shards again.
 - A restart takes 4.3 to 6.6 s with two nodes per core, and 12 to 22 s with seven.
-- A follower with a hung disk is reported but not replaced. A leader behind a congested link resigns late.
+- A leader behind a congested link resigns late.
 - Only calls to shard leaders are relayed around a lost link. Replication, a node's calls to the catalog and `status` are not.
 - A shard without callers fails over after 1.2 to 1.8 s. An idle subscriber notices a frozen leader up to 2 s late.
 - A shard that restarts with no free byte has no leader, and sends end with `TIMEOUT`.
@@ -63,7 +66,7 @@
 
 ## Access
 
-- Devices with one token name can act as each other, and any device can fence a sender name of the operator or the shared token.
+- Devices with one token name can act as each other. The shared device token can fence a sender name of the operator.
 - A node that is cut off from the catalog accepts a revoked token; `revokeTokens` then fails. A catalog rollback loses revocations.
 - A sender name stays in a mailbox until its deletion.
 
@@ -78,11 +81,9 @@
 
 ## Not yet checked
 
-- The independent check has not run on separate machines with this code. Its `availability` check has not passed on a busy host, and the scenario with
-  lost departures failed 1 of 8 runs. [The audit](library-audit.md) lists the decoders that were not fuzzed.
-- `MoveThrottlingTest` passes for only 3 of 6 seeds. The repair of a spare with a changed address, the recovery of an unlisted voter, the closing of a drained
-  lane and the attempt count after a lost prediction have regression seeds, but no scripted tests.
-- `protocol` and `server.node` have dependency cycles, and `core.shard` is not split by job.
-- Replay, `setParams`, rebalancing and the new controller hooks are not in the random simulation. Older regression seeds no longer replay their failures.
-- Kafka Streams, 20 fresh shapes, the WAN, `hot-move` and an hour of churn have not been measured with this code.
+- The independent check has not passed in full, nor run on the latest commit. The HTTP endpoints for clients' queries have no test with bad input.
+  [The audit](library-audit.md) lists the decoders that were not fuzzed.
+- `MoveThrottlingTest` passes for only 3 of 6 seeds. Some fixes have regression seeds but no scripted test, and older seeds no longer replay their failures.
+- `SmallBatchLimiterTest` no longer checks the return to normal intervals. `TimerChecker` allows an earlier expiration after a change of leader.
+- The latest commit has not run 100,000 seeds. The latency of seven nodes per machine is not measured.
 - The status summary at 2,000 nodes and the dashboard at 600 machines were tested with generated reports.

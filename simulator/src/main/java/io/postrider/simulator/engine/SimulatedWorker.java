@@ -5,7 +5,6 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.environment.Scheduler;
@@ -159,7 +158,7 @@ final class SimulatedWorker implements HandlerWorker {
 
     private Invocation createInvocation(Slot slot, WorkBatch.Task task, ByteReader records, int runIndex) {
         ReceivedMessage message = task.handler == Handler.MESSAGE
-                ? ReceivedMessage.readMessage(records, task.firstOffset % ReaderOffsets.GAP + runIndex)
+                ? ReceivedMessage.readMessage(records, task.firstOffset + runIndex)
                 : null;
         return new Invocation(
                 engine.node,

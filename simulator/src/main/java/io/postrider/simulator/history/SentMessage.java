@@ -1,5 +1,6 @@
 package io.postrider.simulator.history;
 
+import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.value.Values;
@@ -63,7 +64,10 @@ public final class SentMessage {
 
     /** Returns whether {@code seen} is the record that a mailbox stored for this message. */
     public boolean isAcceptedAs(ReceivedMessage seen) {
-        return acceptance != null && acceptance.record().offset() == seen.offset() && hasEnvelopeOf(seen);
+        // Handlers see offsets that jump at each forced recovery.
+        return acceptance != null
+                && acceptance.record().offset() == seen.offset() % ReaderOffsets.GAP
+                && hasEnvelopeOf(seen);
     }
 
     /** Like {@link #isAcceptedAs}, but ignores the offset, which a replay changes. */
