@@ -86,4 +86,5 @@
 - `MoveThrottlingTest` passes for only 3 of 6 seeds. Some fixes have regression seeds but no scripted test, and older seeds no longer replay their failures.
 - `SmallBatchLimiterTest` no longer checks the return to normal intervals. `TimerChecker` allows an earlier expiration after a change of leader.
 - The latest commit has not run 100,000 seeds. The latency of seven nodes per machine is not measured.
+- The figures for faults, here and in the manual, precede the changes to failover, repair and return in 1e1f2b8 to 6a542a9.
 - The status summary at 2,000 nodes and the dashboard at 600 machines were tested with generated reports.
