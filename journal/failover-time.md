@@ -67,3 +67,5 @@ to 100. Two alternating `failover` runs and one `campaign` run each, all exact:
 Only the first column rises above the noise. At this rate fixed costs hide the CPU difference, which
 [deferred-commit.md](deferred-commit.md) measures in the worker alone. The bound stays at 2 s: 10 s nearly doubles the delay
 after a crash, and 0.2 s is not needed for the target.
+
+[faults-on-small-machines.md](faults-on-small-machines.md) has the shared isolate and the held pings.

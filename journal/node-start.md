@@ -9,7 +9,7 @@ The Graal compiler had excluded a class archive ([restart-time.md](restart-time.
 | Static archives with `-XX:+AOTClassLinking`, from the merged class lists of a training cluster | Chosen: one each for nodes (52 MiB), workers (18) and the `node` and `status` commands (47). |
 | One archive for all three | A JVM loads all linked classes at its start, so each worker would pay for the node's. |
 | Create them at a node's first start | 1,000 machines would each spend 25 s on it. The build does it once. |
-| Start secondary nodes after the primary one | Not built: their start would then compete with the load that has returned to it. |
+| Start secondary nodes after the primary one | Built later, for restarts; see [faults-on-small-machines.md](faults-on-small-machines.md). |
 
 Three machines of one core each, with TLS and no mailboxes, from a copied tree. The runs alternated on a host with a load average of
 about 80 on 32 cores, so the wall times are noisy upper bounds.
