@@ -12,7 +12,9 @@
   links, a device that waits in `flush` for another shard, and silences that end after a handler backlog, at a relay, over plain HTTP or after 10 s of waiting.
   Since e17251e, a watchdog on a repeating timer also misses a client that is frozen for under 6 s.
 - **Upgrade.** A group of 0.4.0 whose source text reads the clock in a constant is suspended, so `scenario_upgrade` fails. Only new code should be refused.
-  A repeated create is refused for a mailbox of format 1 whose group was replaced since.
+  A mailbox of format 1 accepts any repeated create, so one with other limits keeps the old ones.
+- State digests omit message bodies, timers, briefcase bytes beyond 2 KiB, the directory and the catalog. After a difference, `recover` may keep the wrong replica.
+- Ten failed worker starts count as a veto.
 - A property with a computed name on a typed array above 1,024 elements is lost on reload. Size and depth limits, and Java values that cannot be stored,
   fail only if a commit sees them. State in a package's private variables or in Java library objects is not detected.
 - A repeated `POST /v1/channels` without a generation got `SENDER_FENCED`, perhaps from its own delayed copy.
@@ -83,7 +85,7 @@
 
 - The independent check has not passed in full, nor run on the latest commit. The HTTP endpoints for clients' queries have no test with bad input.
   [The audit](library-audit.md) lists the decoders that were not fuzzed.
-- `MoveThrottlingTest` passes for only 3 of 6 seeds. Some fixes have regression seeds but no scripted test, and older seeds no longer replay their failures.
+- `MoveThrottlingTest` fails for 1 of 6 seeds. Some fixes have regression seeds but no scripted test, and older seeds no longer replay their failures.
 - `SmallBatchLimiterTest` no longer checks the return to normal intervals. `TimerChecker` allows an earlier expiration after a change of leader.
 - The latest commit has not run 100,000 seeds. The latency of seven nodes per machine is not measured.
 - The figures for faults, here and in the manual, precede the changes to failover, repair and return in 1e1f2b8 to 6a542a9.

@@ -44,3 +44,17 @@ it returns, and only a mailbox's first consumer may start early.
 | `RandomFaults` (`7bbfc6d`) | The operator drained any destroyed machine that was not serving | Too loose: it could hide a failure of automatic repair. `aca76a3` limits it to a shard that never started. |
 | `RandomFaults` (`cf2fb3c`) | The operator trusts the disks after 90 s if a machine is lost and a voter is still in term 0 | Exempts only a double fault that the earlier seeds could not reach. The limitation was not documented before. |
 | `check_availability` (`fd451a4`) | Gaps between acknowledgements instead of the duration of each flush | Too loose alone: other senders hid a stalled one. `d5cefa5` checks both. |
+
+## Changes from `6270324b` to `52eb266`
+
+| Check | Change | Verdict |
+|---|---|---|
+| `SmallBatchLimiterTest` | Lost its assertions on the end of pressure and on a repeated request; allows 770 ms instead of 270 | Both assertions were restored. The bound is weaker, like the product. |
+| `WatchdogPathTest`, the synchronous device | A pause of 900 ms instead of 3 s | It omitted the original fault. `2549ea8` runs both. |
+| `WatchdogPathTest`, gateways and relays | Also stops the process that plays the gateway; waits for a started task before the silence | As strict on false alarms. The bound on the true alarm starts later. |
+| `TimerChecker` | After a failover, a timer may count from its message's send | Weaker, following the new rule for repeated runs |
+| `BriefcaseTest` | No longer expects a stored `ctx` to fail; a refusal ends the run itself | As strict. According to its author, `JavaScriptReloadTest` covers `ctx`. |
+| `SimulatedWorker` | Takes offsets modulo the gap of a recovery | The simulator cannot see a wrong multiple of that gap. |
+| `DeletionTest`, `HeapLimitsTest` | The fault starts with the request, after the name is resolved; the successor is not asked | As strict: the outcome must still be `unknown`. |
+| `SendChannelTest`, `PlantedBugTest`, `OrderChecker` | Follow the polling client, moved classes and replays | As strict |
+| `WatchdogTest`, `WorkerCrashTest`, `RunLimitTest`, `HandlerTest`, `SandboxTest`, `JavaScriptReloadTest`, `HandlingChecker` | More faults, cases or exact lines | Stricter |
