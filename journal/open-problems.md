@@ -86,7 +86,9 @@
 - The independent check has not passed in full, nor run on the latest commit. The HTTP endpoints for clients' queries have no test with bad input.
   [The audit](library-audit.md) lists the decoders that were not fuzzed.
 - `MoveThrottlingTest` fails for 1 of 6 seeds. Some fixes have regression seeds but no scripted test, and older seeds no longer replay their failures.
-- `SmallBatchLimiterTest` no longer checks the return to normal intervals. `TimerChecker` allows an earlier expiration after a change of leader.
+- `SmallBatchLimiterTest` allows a wait of 770 ms instead of 270. `TimerChecker` allows an earlier expiration after a change of leader.
 - The latest commit has not run 100,000 seeds. The latency of seven nodes per machine is not measured.
-- The figures for faults, here and in the manual, precede the changes to failover, repair and return in 1e1f2b8 to 6a542a9.
+- The figures for faults, here and in the manual, precede 1e1f2b8. [Later runs](faults-on-small-machines.md#results) are faster, but still miss their targets.
+- `projection.js` and `escape-analysis.js` each scan handlers' source text without a parser, and neither is fuzzed. Code that the latter flags is encoded after every run.
+- `CpuPressure` takes a lock that all loops share, and reads `/proc` on an event loop. `SharedWorker` and `--no-turbofan` are special cases for one core.
 - The status summary at 2,000 nodes and the dashboard at 600 machines were tested with generated reports.

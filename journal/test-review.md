@@ -54,7 +54,7 @@ it returns, and only a mailbox's first consumer may start early.
 | `WatchdogPathTest`, gateways and relays | Also stops the process that plays the gateway; waits for a started task before the silence | As strict on false alarms. The bound on the true alarm starts later. |
 | `TimerChecker` | After a failover, a timer may count from its message's send | Weaker, following the new rule for repeated runs |
 | `BriefcaseTest` | No longer expects a stored `ctx` to fail; a refusal ends the run itself | As strict. According to its author, `JavaScriptReloadTest` covers `ctx`. |
-| `SimulatedWorker` | Takes offsets modulo the gap of a recovery | The simulator cannot see a wrong multiple of that gap. |
+| `SentMessage` | Compares offsets modulo the gap of a recovery | `OrderChecker` cannot see a wrong multiple of that gap; `ReconciliationTest` checks it. |
 | `DeletionTest`, `HeapLimitsTest` | The fault starts with the request, after the name is resolved; the successor is not asked | As strict: the outcome must still be `unknown`. |
 | `SendChannelTest`, `PlantedBugTest`, `OrderChecker` | Follow the polling client, moved classes and replays | As strict |
 | `WatchdogTest`, `WorkerCrashTest`, `RunLimitTest`, `HandlerTest`, `SandboxTest`, `JavaScriptReloadTest`, `HandlingChecker` | More faults, cases or exact lines | Stricter |

@@ -8,6 +8,10 @@ public interface EventLoop {
     /** Returns monotonic time. */
     long getNanoTime();
 
+    default long getMonotonicMs() {
+        return Math.floorDiv(getNanoTime(), 1_000_000);
+    }
+
     /** Returns time since the Unix epoch, which may jump in either direction. */
     long getWallClockMs();
 

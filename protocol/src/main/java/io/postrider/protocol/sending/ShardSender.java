@@ -187,7 +187,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
     }
 
     private void sendBatch() {
-        long nowMs = Math.floorDiv(context.loop.getNanoTime(), 1_000_000);
+        long nowMs = context.loop.getMonotonicMs();
         long waitMicros = TimeUnit.NANOSECONDS.toMicros(context.loop.getNanoTime() - firstReadyAtNs);
         ByteWriter writer = context.resetBatchWriter();
         AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048), nowMs);

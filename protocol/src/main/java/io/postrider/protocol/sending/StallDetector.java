@@ -38,7 +38,7 @@ final class StallDetector {
     }
 
     private void checkChannels() {
-        long nowMs = Math.floorDiv(loop.getNanoTime(), 1_000_000);
+        long nowMs = loop.getMonotonicMs();
         if (waitingChannelCount > 0) {
             check.request();
             // A late check follows a pause of this process, which is a silence.

@@ -17,18 +17,15 @@ final class GatewayClock {
 
     /** Any thread may call this. */
     String formatTime() {
-        return id + " " + getNowMs();
+        return id + " " + loop.getMonotonicMs();
     }
 
     /** Returns a time before which the request was not sent, or nothing if it refers to no clock or to another. */
     OptionalLong parseRequestTimeMs(Parameters parameters) {
         return parameters.getText("clockId", "").equals(id)
                 ? OptionalLong.of(Math.min(
-                        getNowMs(), parameters.getInteger("clockMs", -Parameters.MAX_INTEGER, Parameters.MAX_INTEGER)))
+                        loop.getMonotonicMs(),
+                        parameters.getInteger("clockMs", -Parameters.MAX_INTEGER, Parameters.MAX_INTEGER)))
                 : OptionalLong.empty();
-    }
-
-    private long getNowMs() {
-        return Math.floorDiv(loop.getNanoTime(), 1_000_000);
     }
 }

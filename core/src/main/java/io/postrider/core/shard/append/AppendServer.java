@@ -266,7 +266,7 @@ public final class AppendServer {
         List<OutgoingMove> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
                 runs,
-                batch.principal(),
+                batch.getDevice(),
                 // The sender learns of the batch's refused runs only with this part's response.
                 batch.isUrgent() || runs.length() < batch.runs().length(),
                 batchMoves.isEmpty()

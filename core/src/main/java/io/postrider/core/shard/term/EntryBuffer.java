@@ -8,8 +8,6 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
-import io.postrider.protocol.runtime.Principal;
-import io.postrider.protocol.runtime.Role;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,11 +114,8 @@ public final class EntryBuffer {
         requestEntry(false);
     }
 
-    public void proposeMessages(Slice runs, Principal principal, boolean isBatchUrgent, Consumer<Response> callback) {
-        addCommand(
-                new Command.AppendRuns(runs, principal.role() == Role.DEVICE ? principal.getName() : ""),
-                runs.length(),
-                callback);
+    public void proposeMessages(Slice runs, String device, boolean isBatchUrgent, Consumer<Response> callback) {
+        addCommand(new Command.AppendRuns(runs, device), runs.length(), callback);
         // Space for the prediction, so that encoding the entry does not grow its buffer.
         proposalBytes.push(proposalBytes.popInt() + runs.length() / 16);
         messageBytes += runs.length();

@@ -77,7 +77,7 @@ public final class Leadership {
     }
 
     public long getMonotonicMs() {
-        return Math.floorDiv(context.loop().getNanoTime(), 1_000_000);
+        return context.loop().getMonotonicMs();
     }
 
     public long getPendingBytes() {
