@@ -24,3 +24,16 @@ chunks of moves, and replicas copy entries and snapshots to each other unchanged
 format 1 never produces, and a decoder driven by the frozen schema reads the others.
 
 The first version could not open old segments: replay computed the length of a segment's header by encoding it again.
+
+## What format 1 did not record
+
+The first entry of format 2 that sees a mailbox supplies two things (`Format1Migration`). Entries of format 1 cannot, because another
+replica may have a snapshot in their place.
+
+| Missing | Supplied | Rejected |
+|---|---|---|
+| The time that a constant reads | The entry's time. Release 0.4.0 read the clock at each load, so it would have read the same after a restart. | Refusing such code suspended stored groups. The time 0 makes every age 57 years. |
+| The spec of the creation | Each prefix of the groups in the order of their attachment, with and without the controller | Accepting any spec kept the old limits silently. Accepting only the current spec breaks a script that attaches a group after the creation. |
+
+A replacement left no trace in format 1. A script that created a group, and replaced or detached it before the upgrade, therefore gets
+`GROUP_CONFLICT` until it passes the current groups: its request cannot be told from one with other limits.

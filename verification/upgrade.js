@@ -93,8 +93,9 @@ function createIdleState() {
   }
   subscription.acknowledge(subscription.poll()[0].offset);
   sendMessage('values', VALUE);
-  const source = '{ loadedAtMs: Date.now(), onMessage({ body }, ctx) { ctx.briefcase.events = [body]; } }';
+  const source = '{ loadedAtMs: Date.now(), onMessage({ body }, ctx) { ctx.briefcase.events = [body, this.loadedAtMs]; } }';
   createMailbox('initializer', { groups: defineGroup('recorder', source) });
+  createMailbox('timed', { controller: '{ loadedAtMs: Date.now(), allowMove() { return this.loadedAtMs > 0; } }' });
   waitUntilHandled('*', { onSuspended: 'report' });
 }
 
@@ -128,8 +129,14 @@ function readState(finalSequence) {
   const deadLetters = listDeadLetters('*').map(({ mailbox, message }) => [mailbox, message.body]);
   replaceGroup(['suspended', 'skipping'], recorder, { params: {} });
   replayDeadLetters('skipping');
+  createApplication();
   attachGroup('retaining', recorder);
-  sendMessage('initializer', 'first');
+  const loadTimes = ['site-2', 'site-0'].map((site) => {
+    moveMailbox('initializer', { site });
+    setParams('initializer', 'recorder', { params: { site } });
+    sendMessage('initializer', 'first');
+    return readEvents('initializer')[1];
+  });
   const earlier = getBriefcases(sources, forwarder);
   for (const deadlineMs = Date.now() + 60_000; readEvents('timer').length < 2 && Date.now() < deadlineMs; ) sleep(200);
   const later = getBriefcases(sources, forwarder);
@@ -146,8 +153,14 @@ function readState(finalSequence) {
     sink: getBriefcase('sink', collector),
     isValueIntact: serializeValue(readEvents('values')) === serializeValue([VALUE]),
     suspension,
+    isLoadTimeStable: loadTimes[0] === loadTimes[1] && Math.abs(Date.now() - loadTimes[0]) < 3_600_000,
+    conflicts: [
+      () => createMailbox('values', { groups: recorder, params: { failsOn: 'other' } }),
+      () => createMailbox('sink', { groups: [collector, recorder] }),
+      () => createMailbox('guarded', { controller: { allowAttach: () => true } }),
+    ].map(getErrorCode),
     deadLetters,
-    events: Object.fromEntries(['suspended', 'skipping', 'retaining', 'timer', 'initializer'].map((name) => [name, readEvents(name)])),
+    events: Object.fromEntries(['suspended', 'skipping', 'retaining', 'timer'].map((name) => [name, readEvents(name)])),
     unread: ['subscribed', 'http'].map((name) => openSubscription(name, 'reader').poll().map(({ body }) => body)),
     vetoes: [() => createMailbox('forbidden'), () => attachGroup('guarded', recorder)].map(getErrorCode),
   };

@@ -10,6 +10,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.jvm.JavaRuntime;
+import io.postrider.script.remote.CodePreparer;
 import io.postrider.script.remote.JavaScriptEngines;
 import io.postrider.script.worker.EngineFactory;
 import io.postrider.script.worker.LiveGroup;
@@ -18,7 +19,6 @@ import io.postrider.script.worker.RecentCache;
 import io.postrider.script.worker.Watchdog;
 import io.postrider.transport.TransportLoop;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -39,7 +39,7 @@ public final class ScriptRuntime implements AutoCloseable {
 
     /** Returns an engine for use on {@code loop}, whose handlers see {@code node} as {@code ctx.location}. */
     public HandlerEngine createHandlerEngine(TransportLoop loop, NodeInfo node) {
-        BiConsumer<GroupDefinition, Consumer<@Nullable String>> codeCheck = javaScript.createCodeCheck(loop, node);
+        CodePreparer preparer = javaScript.createPreparer(loop, node);
         // On one core, an isolate per shard adds no parallelism.
         boolean sharesIsolate = Runtime.getRuntime().availableProcessors() == 1;
         Function<IntPredicate, HandlerWorker> sharedWorkers = javaScript.createSharedWorkerFactory(loop, node);
@@ -57,8 +57,10 @@ public final class ScriptRuntime implements AutoCloseable {
             @Override
             public void prepareAccepted(
                     GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
-                if (!sharesIsolate || MixedWorker.isJava(definition)) {
+                if (MixedWorker.isJava(definition)) {
                     prepare(definition, sampleRecords, callback);
+                } else if (!sharesIsolate) {
+                    preparer.prepareCode(definition, true, callback);
                 } else if (loadedCodeHashes.find(definition.codeHash()) != null) {
                     loop.execute(() -> callback.accept(null));
                 } else {
@@ -77,7 +79,7 @@ public final class ScriptRuntime implements AutoCloseable {
                 } else if (MixedWorker.isJava(definition)) {
                     java.prepare(loop::execute, node, definition, sampleRecords, callback);
                 } else {
-                    codeCheck.accept(definition, callback);
+                    preparer.prepareCode(definition, false, callback);
                 }
             }
         };

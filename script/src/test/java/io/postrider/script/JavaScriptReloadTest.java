@@ -9,6 +9,7 @@ import io.postrider.script.definition.DefinitionChecker;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -206,6 +207,28 @@ class JavaScriptReloadTest {
         assertThat(Fixtures.prepare(defineGroup(source), Slice.EMPTY))
                 .contains("line 1", "a constant cannot depend on");
         ReloadComparison.compareSchedules(defineGroup(DefinitionChecker.BUNDLE_PREFIX + source), List.of(0));
+        ReloadComparison.compareSchedules(defineGroup(source).withConstantsTime(1000), List.of(0));
+    }
+
+    @Test
+    void migratedGroupsReadTheirOwnTimeInOneWorker() {
+        GroupDefinition definition = defineGroup("{ timeMs: Date.now(), migrateBriefcase() { return this.timeMs; } }");
+        try (TestGroup group = new TestGroup(definition.withConstantsTime(1000))) {
+            for (int timeMs : List.of(1000, 2000, 1000)) {
+                group.replace(definition.withConstantsTime(timeMs));
+                assertThat(group.getBriefcase()).isEqualTo(timeMs);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{ timeMs: Date.now() }", "{ scale: ((factor) => (value) => factor * value)(2) }"})
+    void attachedCodeMayArriveButIsRefusedAsNewCode(String source) {
+        CompletableFuture<String> refusal = new CompletableFuture<>();
+        Fixtures.LOOP.execute(
+                () -> Fixtures.ENGINE.prepareAccepted(defineGroup(source), Slice.EMPTY, refusal::complete));
+        assertThat(refusal.join()).isNull();
+        assertThat(Fixtures.prepare(defineGroup(source), Slice.EMPTY)).isNotNull();
     }
 
     /** Only a check after each run could see the excessive depth that the second run removes. */

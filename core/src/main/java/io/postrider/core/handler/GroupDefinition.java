@@ -6,14 +6,29 @@ import io.postrider.protocol.value.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Code and options that many attached groups share. A shard interns these, so workers can cache by identity. */
+/**
+ * Code and options that many attached groups share. A shard interns these, so workers can cache by identity.
+ *
+ * @param constantsTimeMs the time that the constants of JavaScript code read, or 0 if they must not read the clock
+ */
 public record GroupDefinition(
         String name,
         String codeHash,
         GroupCode code,
         byte @Nullable [] params,
         GroupSpec.ErrorPolicy onError,
-        int timeoutMs) {
+        int timeoutMs,
+        long constantsTimeMs) {
+    public GroupDefinition(
+            String name,
+            String codeHash,
+            GroupCode code,
+            byte @Nullable [] params,
+            GroupSpec.ErrorPolicy onError,
+            int timeoutMs) {
+        this(name, codeHash, code, params, onError, timeoutMs, 0);
+    }
+
     public boolean hasSameContent(GroupDefinition other) {
         return Arrays.equals(params, other.params) && isEquivalentTo(other);
     }
@@ -28,7 +43,11 @@ public record GroupDefinition(
 
     /** Keeps {@link #codeHash}. */
     public GroupDefinition withCode(GroupCode newCode) {
-        return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs);
+        return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs, constantsTimeMs);
+    }
+
+    public GroupDefinition withConstantsTime(long timeMs) {
+        return new GroupDefinition(name, codeHash, code, params, onError, timeoutMs, timeMs);
     }
 
     public GroupSpec toSpec() {

@@ -24,7 +24,12 @@ public final class Interner {
     private String lastCodeHash = "";
 
     private record DefinitionKey(
-            String name, String codeHash, @Nullable ByteBuffer params, GroupSpec.ErrorPolicy onError, int timeoutMs) {}
+            String name,
+            String codeHash,
+            @Nullable ByteBuffer params,
+            GroupSpec.ErrorPolicy onError,
+            int timeoutMs,
+            long constantsTimeMs) {}
 
     /** Resolves the omitted options of {@code spec} from {@code replaced}, or else from the defaults. */
     public GroupDefinition define(GroupSpec spec, @Nullable GroupDefinition replaced, Limits limits) {
@@ -40,10 +45,11 @@ public final class Interner {
                 spec.params() != null || replaced == null ? spec.params() : replaced.params(),
                 Objects.requireNonNullElse(
                         spec.onError(), replaced == null ? GroupSpec.ErrorPolicy.SUSPEND : replaced.onError()),
-                spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs()));
+                spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs(),
+                replaced != null && replaced.codeHash().equals(lastCodeHash) ? replaced.constantsTimeMs() : 0));
     }
 
-    GroupDefinition internDefinition(GroupDefinition definition) {
+    public GroupDefinition internDefinition(GroupDefinition definition) {
         byte[] params = definition.params();
         GroupCode code = internValue(definition.codeHash(), definition::code);
         return internValue(
@@ -52,14 +58,9 @@ public final class Interner {
                         definition.codeHash(),
                         params == null ? null : ByteBuffer.wrap(params),
                         definition.onError(),
-                        definition.timeoutMs()),
-                () -> new GroupDefinition(
-                        definition.name(),
-                        definition.codeHash(),
-                        code,
-                        params,
-                        definition.onError(),
-                        definition.timeoutMs()));
+                        definition.timeoutMs(),
+                        definition.constantsTimeMs()),
+                () -> definition.withCode(code));
     }
 
     public Channel.Sender internSender(SenderIdentity identity) {

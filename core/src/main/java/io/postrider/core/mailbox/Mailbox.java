@@ -53,8 +53,10 @@ public final class Mailbox extends MailboxHotFields {
     public long shortestTimeoutMs;
 
     public @Nullable String controller;
-    /** The {@link SpecHash} of the creation, or 0 if it is unknown. */
+    /** The {@link SpecHash} of the creation, or 0 until a mailbox of format 1 is migrated. */
     public long specHash;
+    /** For a mailbox of format 1, the hashes of all specs with which it may have been created. */
+    public List<Long> possibleSpecHashes = List.of();
     /** Whether its deletion informs its sources and discards nothing without force. False for a delete of format 1. */
     public boolean hasCheckedDeletion;
 

@@ -76,6 +76,7 @@ public final class MailboxAssembler {
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();
+        mailbox.possibleSpecHashes = List.copyOf(header.possibleSpecHashes());
         mailbox.hasCheckedDeletion = header.hasCheckedDeletion();
         mailbox.subscriptions = List.copyOf(header.subscriptions());
         mailbox.moves = List.copyOf(header.moves());

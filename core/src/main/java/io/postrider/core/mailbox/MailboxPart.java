@@ -36,6 +36,7 @@ public sealed interface MailboxPart {
             List<Subscription> subscriptions,
             List<PendingMove> moves,
             long specHash,
+            List<Long> possibleSpecHashes,
             boolean hasCheckedDeletion,
             long clockOffsetMs,
             @Nullable TimerHold moveHold,

@@ -120,6 +120,7 @@ public final class MailboxWriter {
                 mailbox.subscriptions,
                 mailbox.moves,
                 mailbox.specHash,
+                mailbox.possibleSpecHashes,
                 mailbox.hasCheckedDeletion,
                 mailbox.clockOffsetMs,
                 mailbox.moveHold,

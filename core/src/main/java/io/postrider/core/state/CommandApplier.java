@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Response;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -37,7 +38,8 @@ public final class CommandApplier {
      */
     public void applyEntry(LogEntry entry, long logTerm, List<@Nullable Consumer<Response>> callbacks) {
         state.timeMs = entry.timeMs();
-        state.clockMs = entry.clockMs() == 0 ? entry.timeMs() : entry.clockMs();
+        state.isFormat1Entry = entry.clockMs() == 0;
+        state.clockMs = state.isFormat1Entry ? entry.timeMs() : entry.clockMs();
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
@@ -101,11 +103,13 @@ public final class CommandApplier {
                 && (command.isRestarted() || state.owner.id() != command.node().id());
         state.owner = command.node();
         state.limits = command.limits();
-        if (!isFailover) {
-            return;
-        }
+        Format1Migration migration = new Format1Migration(state);
         for (Mailbox mailbox : state.getMailboxes()) {
-            if (mailbox.hasHandler(Handler.FAILOVER)) {
+            if (migration.migrateMailbox(mailbox)) {
+                // The leader may have started runs with the earlier definitions.
+                Arrays.stream(mailbox.groups).forEach(groups::invalidateRuns);
+            }
+            if (isFailover && mailbox.hasHandler(Handler.FAILOVER)) {
                 Objects.requireNonNull(state.findForUpdate(mailbox.id))
                         .inbox
                         .addEvent(new Event(Handler.FAILOVER, state.timeMs, 0, ""));
@@ -117,6 +121,7 @@ public final class CommandApplier {
     private void installMailboxes(DataRequest.Install request) {
         long previousId = state.lastInstalledIds[request.directoryShardId()];
         long highestId = previousId;
+        Format1Migration migration = new Format1Migration(state);
         for (DataRequest.Installation installation : request.installations()) {
             for (DataRequest.NamedId item : installation.mailboxes()) {
                 if (item.mailboxId() > previousId) {
@@ -126,6 +131,7 @@ public final class CommandApplier {
                     mailbox.specHash = installation.specHash();
                     state.addMailbox(mailbox);
                     groups.attach(mailbox, installation.groups());
+                    migration.migrateMailbox(mailbox);
                     state.finishUpdate(mailbox);
                 }
             }

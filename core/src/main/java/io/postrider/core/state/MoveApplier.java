@@ -167,5 +167,6 @@ final class MoveApplier {
             mailbox.inbox.addEvent(new Event(Handler.ARRIVAL, state.timeMs, 0, ""));
         }
         state.addMailbox(mailbox);
+        new Format1Migration(state).migrateMailbox(mailbox);
     }
 }

@@ -59,6 +59,9 @@ public final class ShardState {
     /** The monotonic clock of the last entry. Each leader continues it. */
     public long clockMs;
 
+    /** Whether the entry that is being applied has format 1. */
+    boolean isFormat1Entry;
+
     int snapshotNumber;
 
     @Nullable

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks JavaScript code for one event loop, by a static analysis and then by evaluating it in the worker process. */
-final class CodePreparer {
+public final class CodePreparer {
     /** How often a run is repeated whose isolate was lost for another reason. */
     static final int MAX_ATTEMPT_COUNT = 10;
 
@@ -26,65 +26,76 @@ final class CodePreparer {
     private final RemoteWorker worker;
     private final Executor loop;
     private final Executor analysisExecutor;
-    private final RecentCache<String, Boolean> acceptedCodeHashes;
-    private final Map<String, List<Consumer<@Nullable String>>> callbacksByCodeHash = new HashMap<>();
+    /** False for code that was only loaded. */
+    private final RecentCache<String, Boolean> isAcceptedByCodeHash;
+
+    private final Map<Request, List<Consumer<@Nullable String>>> callbacksByRequest = new HashMap<>();
+
+    private record Request(String codeHash, boolean isAttached) {}
 
     CodePreparer(
             RemoteWorker worker,
             Executor loop,
             Executor analysisExecutor,
-            RecentCache<String, Boolean> acceptedCodeHashes) {
+            RecentCache<String, Boolean> isAcceptedByCodeHash) {
         this.worker = worker;
         this.loop = loop;
         this.analysisExecutor = analysisExecutor;
-        this.acceptedCodeHashes = acceptedCodeHashes;
+        this.isAcceptedByCodeHash = isAcceptedByCodeHash;
     }
 
-    /** Reports null, or the reason why the code cannot run. */
-    void prepareCode(GroupDefinition definition, Consumer<@Nullable String> callback) {
-        if (acceptedCodeHashes.find(definition.codeHash()) != null) {
+    /**
+     * Reports null, or the reason why the code cannot run. Code that {@code isAttached} is only loaded, because an earlier
+     * release may have accepted what this one refuses.
+     */
+    public void prepareCode(GroupDefinition definition, boolean isAttached, Consumer<@Nullable String> callback) {
+        Boolean isAccepted = isAcceptedByCodeHash.find(definition.codeHash());
+        if (isAccepted != null && (isAccepted || isAttached)) {
             loop.execute(() -> callback.accept(null));
             return;
         }
+        Request request = new Request(definition.codeHash(), isAttached);
         List<Consumer<@Nullable String>> callbacks =
-                callbacksByCodeHash.computeIfAbsent(definition.codeHash(), _ -> new ArrayList<>());
+                callbacksByRequest.computeIfAbsent(request, _ -> new ArrayList<>());
         callbacks.add(callback);
-        if (callbacks.size() == 1) {
-            analysisExecutor.execute(() -> analyzeCode(definition));
+        if (callbacks.size() == 1 && isAttached) {
+            evaluateCode(request, definition, 1);
+        } else if (callbacks.size() == 1) {
+            analysisExecutor.execute(() -> analyzeCode(request, definition));
         }
     }
 
-    private void analyzeCode(GroupDefinition definition) {
+    private void analyzeCode(Request request, GroupDefinition definition) {
         try {
             DefinitionChecker.checkSource(
                     DefinitionChecker.normalizeText(new String(definition.code().content(), StandardCharsets.UTF_8)),
                     RemoteControllers.createSourceMap(definition));
-            loop.execute(() -> evaluateCode(definition, 1));
+            loop.execute(() -> evaluateCode(request, definition, 1));
         } catch (RuntimeException | StackOverflowError refusal) {
-            loop.execute(() -> reportOutcome(definition, FailureText.describeFailure(refusal)));
+            loop.execute(() -> reportOutcome(request, FailureText.describeFailure(refusal)));
         }
     }
 
-    private void evaluateCode(GroupDefinition definition, int attemptNumber) {
+    private void evaluateCode(Request request, GroupDefinition definition, int attemptNumber) {
         WorkBatch batch = RemoteWorker.createEvaluation(definition);
         worker.submit(batch, () -> {
-            if (batch.results.isEmpty()) {
-                acceptedCodeHashes.put(definition.codeHash(), true);
-                reportOutcome(definition, null);
-            } else if (batch.results.getFirst() instanceof TaskResult.Failed failure) {
-                reportOutcome(definition, StackTraces.prependLocation(failure.stack(), failure.message()));
+            TaskResult result = batch.results.isEmpty() ? null : batch.results.getFirst();
+            if (result == null || (request.isAttached() && result instanceof TaskResult.Failed)) {
+                isAcceptedByCodeHash.put(definition.codeHash(), !request.isAttached());
+                reportOutcome(request, null);
+            } else if (result instanceof TaskResult.Failed failure) {
+                reportOutcome(request, StackTraces.prependLocation(failure.stack(), failure.message()));
             } else if (attemptNumber < MAX_ATTEMPT_COUNT) {
-                evaluateCode(definition, attemptNumber + 1);
+                evaluateCode(request, definition, attemptNumber + 1);
             } else {
-                reportOutcome(definition, UNAVAILABLE);
+                reportOutcome(request, UNAVAILABLE);
             }
         });
     }
 
-    private void reportOutcome(GroupDefinition definition, @Nullable String refusal) {
-        Objects.requireNonNull(callbacksByCodeHash.remove(definition.codeHash()))
-                .forEach(callback -> callback.accept(refusal));
-        if (callbacksByCodeHash.isEmpty()) {
+    private void reportOutcome(Request request, @Nullable String refusal) {
+        Objects.requireNonNull(callbacksByRequest.remove(request)).forEach(callback -> callback.accept(refusal));
+        if (callbacksByRequest.isEmpty()) {
             // A node that only checks code then keeps no worker process.
             worker.close();
         }

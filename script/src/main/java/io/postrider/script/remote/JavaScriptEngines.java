@@ -1,7 +1,6 @@
 package io.postrider.script.remote;
 
 import io.postrider.core.handler.ControllerEvaluator;
-import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
@@ -11,17 +10,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Creates each event loop's view of the node's worker processes. No process starts before JavaScript has to run. */
 public final class JavaScriptEngines implements AutoCloseable {
     private final Limits limits;
     private final ProcessPool pool;
-    private final RecentCache<String, Boolean> acceptedCodeHashes = new RecentCache<>(256);
+    private final RecentCache<String, Boolean> isAcceptedByCodeHash = new RecentCache<>(256);
     private final Executor analysisExecutor = new ThreadPoolExecutor(
             0,
             1,
@@ -50,12 +46,6 @@ public final class JavaScriptEngines implements AutoCloseable {
         return new SharedWorker(isOwnSlot -> openWorker(loop, location, true, isOwnSlot))::openView;
     }
 
-    /** Returns a function that reports null, or the reason why the code of a definition cannot run. */
-    public BiConsumer<GroupDefinition, Consumer<@Nullable String>> createCodeCheck(
-            TransportLoop loop, NodeInfo location) {
-        return createPreparer(loop, location)::prepareCode;
-    }
-
     public ControllerEvaluator createControllerEvaluator(TransportLoop loop, NodeInfo location) {
         return new RemoteControllers(
                 openAuxiliaryWorker(loop, location), createPreparer(loop, location), limits.handlerTimeoutMs());
@@ -66,9 +56,9 @@ public final class JavaScriptEngines implements AutoCloseable {
         pool.close();
     }
 
-    private CodePreparer createPreparer(TransportLoop loop, NodeInfo location) {
+    public CodePreparer createPreparer(TransportLoop loop, NodeInfo location) {
         return new CodePreparer(
-                openAuxiliaryWorker(loop, location), loop::execute, analysisExecutor, acceptedCodeHashes);
+                openAuxiliaryWorker(loop, location), loop::execute, analysisExecutor, isAcceptedByCodeHash);
     }
 
     private RemoteWorker openAuxiliaryWorker(TransportLoop loop, NodeInfo location) {

@@ -58,8 +58,15 @@ final class RemoteControllers implements ControllerEvaluator {
         return definitionsBySource.get(source, () -> {
             GroupCode code = new GroupCode(
                     GroupCode.Language.JAVASCRIPT, source.getBytes(StandardCharsets.UTF_8), CLASS_NAME, 0);
+            // A controller has no state that must agree with its constants, so they may read the clock.
             return new GroupDefinition(
-                    CLASS_NAME, code.computeHash(), code, null, GroupSpec.ErrorPolicy.SUSPEND, timeoutMs);
+                    CLASS_NAME,
+                    code.computeHash(),
+                    code,
+                    null,
+                    GroupSpec.ErrorPolicy.SUSPEND,
+                    timeoutMs,
+                    System.currentTimeMillis());
         });
     }
 
@@ -83,7 +90,7 @@ final class RemoteControllers implements ControllerEvaluator {
                 return;
             }
             String source = sources.next();
-            preparer.prepareCode(defineController(source), refusal -> {
+            preparer.prepareCode(defineController(source), false, refusal -> {
                 if (refusal != null) {
                     failCalls(call -> call.source().equals(source), refusal);
                 }

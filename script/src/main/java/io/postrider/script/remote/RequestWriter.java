@@ -185,6 +185,7 @@ final class RequestWriter {
         commands.writeVarInt(codeNumber);
         commands.writeBytes(params);
         commands.writeVarInt(definition.timeoutMs());
+        commands.writeDouble((double) definition.constantsTimeMs());
         definitionBytes += DEFINITION_OVERHEAD_BYTES + params.length;
         definitionNumbers.put(definition, definitionNumbers.size());
         return definitionNumbers.size() - 1;

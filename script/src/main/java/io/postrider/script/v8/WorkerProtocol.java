@@ -42,7 +42,7 @@ public final class WorkerProtocol {
         LOCATION,
         /** Source text, whether it is a controller, and whether {@link LineTracer} applies. */
         CODE,
-        /** A code number, params and a timeout. */
+        /** A code number, params, a timeout, and the float64 time that constants read. */
         DEFINITION,
         FORGET_CODE,
         FORGET_DEFINITIONS,

@@ -12,19 +12,25 @@ function refuseReading(name) {
 }
 
 /**
- * Packages create scratch dates and unique keys while they load, so a bundle gets the same values in every worker.
- * @template T @param {boolean} isBundle @param {() => T} evaluate
+ * The clock reads `timeMs`, which also seeds Math.random. With null, both throw. Packages create scratch dates and unique
+ * keys while they load, and code of storage format 1 was accepted with such constants.
+ * @template T @param {number | null} timeMs @param {() => T} evaluate
  */
-export function evaluateDeterministically(isBundle, evaluate) {
-  let state = 1;
+export function evaluateDeterministically(timeMs, evaluate) {
+  let state = ((timeMs ?? 0) % 0x7ffffffe) + 1;
+  let readsClock = false;
   const drawRandom = () => {
     state = (state * 48271) % 0x7fffffff;
     return state / 0x7fffffff;
   };
-  readSubstitute = isBundle ? (name) => (name === 'Math.random' ? drawRandom() : 0) : refuseReading;
+  readSubstitute = (name) => {
+    readsClock = true;
+    if (timeMs === null) return refuseReading(name);
+    return name === 'Math.random' ? drawRandom() : timeMs;
+  };
   const result = evaluate();
   restoreClock();
-  return result;
+  return { result, readsClock };
 }
 
 /** Must follow an evaluation that threw or was terminated. */

@@ -74,6 +74,8 @@ export class Code {
   constants = null;
 
   mayCreateUnstorableValue = false;
+  /** @type {number | null} The time with which the constants were evaluated, if they depend on it. */
+  constantsTimeMs = null;
 
   /** @param {string} source @param {boolean} isController @param {boolean} isTraced */
   constructor(source, isController, isTraced) {
@@ -83,10 +85,15 @@ export class Code {
     this.isController = isController;
   }
 
-  evaluate() {
+  /** @param {number} timeMs */
+  evaluate(timeMs) {
     const source = this.isTraced ? callUntimed(() => host.instrumentSource(this.source)) : this.source;
     const createObject = evaluateScript(`'use strict';(__trace)=>(${source}\n)\n//# sourceURL=${DEFINITION_FILE}`);
-    const object = evaluateDeterministically(this.source.startsWith(BUNDLE_PREFIX), () => createObject(traceStatement));
+    const isBundle = this.source.startsWith(BUNDLE_PREFIX);
+    const { result: object, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
+      createObject(traceStatement),
+    );
+    this.constantsTimeMs = readsClock ? timeMs : null;
     if (!isObject(object)) throw new Refusal('the source text must be one object expression');
     for (const [name, member] of Object.entries(object)) this.checkMember(name, member);
     this.moduleObjects = Reflect.get(object, MODULE_OBJECTS);
@@ -142,15 +149,19 @@ export class Definition {
   /** @type {ConstantTable | null} */
   constants = null;
 
-  /** @param {Code} code @param {Uint8Array} encodedParams @param {number} timeoutMs */
-  constructor(code, encodedParams, timeoutMs) {
+  /** @param {Code} code @param {Uint8Array} encodedParams @param {number} timeoutMs @param {number} constantsTimeMs */
+  constructor(code, encodedParams, timeoutMs, constantsTimeMs) {
+    this.constantsTimeMs = constantsTimeMs;
     this.code = code;
     this.encodedParams = encodedParams;
     this.timeoutMs = timeoutMs;
   }
 
   evaluate() {
-    if (this.code.object === null) this.code.evaluate();
+    const { source, isController, isTraced, constantsTimeMs } = this.code;
+    if (constantsTimeMs !== null && constantsTimeMs !== this.constantsTimeMs)
+      this.code = new Code(source, isController, isTraced);
+    if (this.code.object === null) this.code.evaluate(this.constantsTimeMs);
     this.params = freezeDeeply('params', new Decoder(this.encodedParams).decode(0, this.encodedParams.length));
     this.isEvaluated = true;
   }

@@ -57,7 +57,9 @@ function applyCommand(input) {
     slots[index] = command === Command.LOAD ? new Slot(definitions[input.readVarInt()], input.readString()) : null;
     slots[index]?.loadBriefcase(input);
   } else if (command === Command.DEFINITION) {
-    definitions.push(new Definition(codes[input.readVarInt()], input.readBytes(), input.readVarInt()));
+    definitions.push(
+      new Definition(codes[input.readVarInt()], input.readBytes(), input.readVarInt(), input.readFloat()),
+    );
   } else if (command === Command.CODE)
     codes.push(new Code(input.readString(), input.readByte() !== 0, input.readByte() !== 0));
   else if (command === Command.FORGET_DEFINITIONS) definitions = [];
@@ -76,7 +78,6 @@ function runTask(slot, taskPosition) {
   const { input } = batch;
   const { view } = input;
   const { definition } = slot;
-  const { code } = definition;
   const handlerIndex = view.getUint8(taskPosition + 4);
   const runCount = view.getInt32(taskPosition + 8, true);
   words[STATEMENT] = 0;
@@ -86,6 +87,7 @@ function runTask(slot, taskPosition) {
     beginStep(Phase.EVALUATE);
     definition.evaluate();
   }
+  const { code } = definition;
   words[TIMEOUT_MS] = definition.timeoutMs;
   words[CODE_ID] = code.id;
   words[CODE_RUN_COUNT] = code.runCount;

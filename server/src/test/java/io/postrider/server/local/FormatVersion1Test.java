@@ -14,6 +14,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.value.Values;
 import io.postrider.server.process.NodeMain;
 import io.postrider.server.process.SmallLogNodeMain;
 import java.io.IOException;
@@ -129,6 +130,12 @@ class FormatVersion1Test {
                 .isEqualTo(4);
         assertThatThrownBy(client.moveMailbox(Selector.of(prefix + "full"), Target.ofSite("site-1"))::join)
                 .hasMessageContaining("pinned");
+        client.createMailbox(new MailboxSpec(rig, Target.ANY, List.of(RECORDER), null))
+                .join();
+        GroupSpec changed =
+                new GroupSpec("recorder", RECORDER.code(), Values.encode(Map.of("paddingLength", 1)), null, 0);
+        assertThatThrownBy(client.createMailbox(new MailboxSpec(rig, Target.ANY, List.of(changed), null))::join)
+                .hasMessageContaining("has other code, params or options");
         Object request = Map.of("target", prefix + "full");
         assertThat(client.openSubscription(rig, "reader").join().poll(60_000).join())
                 .extracting(Message::sequence, message -> message.body().decode())

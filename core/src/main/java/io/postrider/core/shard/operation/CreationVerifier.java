@@ -33,8 +33,7 @@ final class CreationVerifier {
             specHash = SpecHash.computeHash(creation.groups(), creation.controller(), leadership.context.getLimits());
         }
         boolean isEmpty = creation.groups().isEmpty() && creation.controller() == null;
-        // Format 1 did not record the spec, and a script that changed the groups after the creation must still rerun.
-        String difference = isEmpty || mailbox.specHash == 0 || specHash == mailbox.specHash
+        String difference = isEmpty || specHash == mailbox.specHash || mailbox.possibleSpecHashes.contains(specHash)
                 ? null
                 : findDifference(mailbox, creation);
         return difference == null
