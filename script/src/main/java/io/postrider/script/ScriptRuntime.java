@@ -7,7 +7,9 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.jvm.JavaRuntime;
 import io.postrider.script.remote.CodePreparer;
@@ -56,7 +58,7 @@ public final class ScriptRuntime implements AutoCloseable {
 
             @Override
             public void prepareAccepted(
-                    GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+                    GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
                 if (MixedWorker.isJava(definition)) {
                     prepare(definition, sampleRecords, callback);
                 } else if (!sharesIsolate) {
@@ -72,12 +74,14 @@ public final class ScriptRuntime implements AutoCloseable {
             }
 
             @Override
-            public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+            public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
                 String paramsRefusal = checkParams(definition);
+                Consumer<@Nullable String> onChecked = reason ->
+                        callback.accept(reason == null ? null : new Failure(ErrorCode.INVALID_ARGUMENT, reason));
                 if (paramsRefusal != null) {
-                    loop.execute(() -> callback.accept(paramsRefusal));
+                    loop.execute(() -> onChecked.accept(paramsRefusal));
                 } else if (MixedWorker.isJava(definition)) {
-                    java.prepare(loop::execute, node, definition, sampleRecords, callback);
+                    java.prepare(loop::execute, node, definition, sampleRecords, onChecked);
                 } else {
                     preparer.prepareCode(definition, false, callback);
                 }

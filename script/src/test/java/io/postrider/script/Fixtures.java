@@ -12,6 +12,7 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.value.Values;
 import io.postrider.transport.ClusterFile;
@@ -82,8 +83,12 @@ public final class Fixtures {
 
     /** Returns the refusal, or null. */
     public static String prepare(GroupDefinition definition, Slice sampleRecords) {
-        CompletableFuture<String> refusal = new CompletableFuture<>();
+        CompletableFuture<Failure> refusal = new CompletableFuture<>();
         LOOP.execute(() -> ENGINE.prepare(definition, sampleRecords, refusal::complete));
-        return refusal.orTimeout(2, TimeUnit.MINUTES).join();
+        return getMessage(refusal.orTimeout(2, TimeUnit.MINUTES).join());
+    }
+
+    public static String getMessage(Failure failure) {
+        return failure == null ? null : failure.message();
     }
 }

@@ -213,7 +213,10 @@ class HandlerTest {
         CompletableFuture<List<String>> reasons = new CompletableFuture<>();
         Fixtures.LOOP.execute(() -> Fixtures.RUNTIME
                 .createControllerEvaluator(Fixtures.LOOP, Fixtures.NODE)
-                .evaluate(calls, reasons::complete));
+                .evaluate(
+                        calls,
+                        failures -> reasons.complete(
+                                failures.stream().map(Fixtures::getMessage).toList())));
         assertThat(reasons.join().subList(0, 5))
                 .containsExactly(
                         null,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.script.definition.DefinitionChecker;
 import java.util.List;
 import java.util.Map;
@@ -224,7 +225,7 @@ class JavaScriptReloadTest {
     @ParameterizedTest
     @ValueSource(strings = {"{ timeMs: Date.now() }", "{ scale: ((factor) => (value) => factor * value)(2) }"})
     void attachedCodeMayArriveButIsRefusedAsNewCode(String source) {
-        CompletableFuture<String> refusal = new CompletableFuture<>();
+        CompletableFuture<Failure> refusal = new CompletableFuture<>();
         Fixtures.LOOP.execute(
                 () -> Fixtures.ENGINE.prepareAccepted(defineGroup(source), Slice.EMPTY, refusal::complete));
         assertThat(refusal.join()).isNull();

@@ -11,6 +11,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -64,13 +65,29 @@ class WorkerCrashTest {
         GroupDefinition definition = Fixtures.defineGroup(
                 "{ sum: (() => { let sum = 0; for (let n = 0; n < 6e8; n++) sum = Math.imul(sum, sum) ^ n; return sum; })() }");
 
-        String refusal = killWorkerDuring(() -> {
-            CompletableFuture<String> result = new CompletableFuture<>();
+        Failure refusal = killWorkerDuring(() -> {
+            CompletableFuture<Failure> result = new CompletableFuture<>();
             Fixtures.LOOP.execute(() -> engine.prepare(definition, Slice.EMPTY, result::complete));
             return result;
         });
 
         assertThat(refusal).isNull();
+    }
+
+    @Test
+    void failedWorkerStartsAreNeitherAVetoNorARefusalOfTheCode() {
+        String checkedSource = "{ allowMove: () => true }";
+        evaluateHooks(checkedSource, "allowMove").join();
+        // A closed runtime kills each process that it starts.
+        runtime.close();
+        CompletableFuture<Failure> check = new CompletableFuture<>();
+        Fixtures.LOOP.execute(
+                () -> engine.prepare(Fixtures.defineGroup("{ unchecked: 1 }"), Slice.EMPTY, check::complete));
+        List<CompletableFuture<List<String>>> hooks =
+                List.of(evaluateHooks(checkedSource, "allowMove"), evaluateHooks("{}", "allowMove"));
+
+        assertThat(check.join()).isEqualTo(HandlerEngine.WORKER_UNAVAILABLE);
+        hooks.forEach(hook -> assertThat(hook.join()).containsExactly(HandlerEngine.WORKER_UNAVAILABLE.message()));
     }
 
     @Test
@@ -121,7 +138,10 @@ class WorkerCrashTest {
                 .map(hook -> new ControllerEvaluator.Call(source, hook, Map.of()))
                 .toList();
         CompletableFuture<List<String>> reasons = new CompletableFuture<>();
-        Fixtures.LOOP.execute(() -> evaluator.evaluate(calls, reasons::complete));
+        Fixtures.LOOP.execute(() -> evaluator.evaluate(
+                calls,
+                failures -> reasons.complete(
+                        failures.stream().map(Fixtures::getMessage).toList())));
         return reasons;
     }
 

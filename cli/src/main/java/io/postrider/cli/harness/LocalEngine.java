@@ -8,6 +8,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.script.ScriptRuntime;
 import io.postrider.transport.ClusterFile;
@@ -39,7 +40,10 @@ final class LocalEngine implements AutoCloseable {
     /** Throws if a node would refuse {@code definition}. */
     void prepareGroup(NodeInfo node, GroupDefinition definition) {
         Optional<String> refusal = callOnLoop(callback -> getEngine(node)
-                .prepare(definition, Slice.EMPTY, reason -> callback.accept(Optional.ofNullable(reason))));
+                .prepare(
+                        definition,
+                        Slice.EMPTY,
+                        reason -> callback.accept(Optional.ofNullable(reason).map(Failure::message))));
         if (refusal.isPresent()) {
             throw new IllegalArgumentException("group '" + definition.name() + "' cannot run: " + refusal.get());
         }

@@ -2,6 +2,7 @@ package io.postrider.core.catalog;
 
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.ControllerEvaluator;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.access.Router;
@@ -158,9 +159,11 @@ public final class CatalogShard implements ShardService {
         }
         // A controller that does not compile would refuse everything. Calling an absent hook only compiles it.
         evaluator.evaluate(List.of(new ControllerEvaluator.Call(source, "compileOnly", Map.of())), reasons -> {
-            String reason = reasons.getFirst();
-            if (reason != null) {
-                responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, reason));
+            Failure failure = reasons.getFirst();
+            if (HandlerEngine.WORKER_UNAVAILABLE.equals(failure)) {
+                responder.accept(failure);
+            } else if (failure != null) {
+                responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, failure.message()));
             } else if (publisher == termPublisher) {
                 enqueueUpdate(request, startRollout);
             }

@@ -87,10 +87,9 @@ final class CreationAdmission {
         int checksPerMailbox = 1 + request.groups().size();
         context.policy().check(checks, reasons -> {
             for (int checkIndex = 0; checkIndex < reasons.size(); checkIndex++) {
-                String reason = reasons.get(checkIndex);
                 int index = checkedIndexes.getInt(checkIndex / checksPerMailbox);
-                if (reason != null && failures[index] == null) {
-                    failures[index] = new Failure(ErrorCode.VETOED, reason);
+                if (failures[index] == null) {
+                    failures[index] = reasons.get(checkIndex);
                 }
             }
             callback.onChecked(failures);

@@ -32,19 +32,21 @@ public final class CodePreparation {
 
     private static void prepareEach(
             List<GroupDefinition> groups,
-            BiConsumer<GroupDefinition, Consumer<@Nullable String>> preparer,
+            BiConsumer<GroupDefinition, Consumer<@Nullable Failure>> preparer,
             Consumer<@Nullable Failure> callback) {
         if (groups.isEmpty()) {
             callback.accept(null);
             return;
         }
-        preparer.accept(groups.getFirst(), reason -> {
-            if (reason == null) {
+        preparer.accept(groups.getFirst(), failure -> {
+            if (failure == null) {
                 prepareEach(groups.subList(1, groups.size()), preparer, callback);
+            } else if (failure.equals(HandlerEngine.WORKER_UNAVAILABLE)) {
+                callback.accept(failure);
             } else {
                 callback.accept(new Failure(
                         ErrorCode.INVALID_ARGUMENT,
-                        "group '" + groups.getFirst().name() + "' cannot run: " + reason));
+                        "group '" + groups.getFirst().name() + "' cannot run: " + failure.message()));
             }
         });
     }

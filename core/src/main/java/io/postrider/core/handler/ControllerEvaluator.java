@@ -1,5 +1,6 @@
 package io.postrider.core.handler;
 
+import io.postrider.protocol.rpc.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,6 +17,6 @@ public interface ControllerEvaluator {
      */
     record Call(String source, String hook, Map<String, Object> request) {}
 
-    /** Reports on the event loop, for each call, null if it is allowed or else the reason. A failed hook refuses. */
-    void evaluate(List<Call> calls, Consumer<List<@Nullable String>> callback);
+    /** Reports on the event loop, for each call, null, {@code VETOED} or {@link HandlerEngine#WORKER_UNAVAILABLE}. A failed hook vetoes. */
+    void evaluate(List<Call> calls, Consumer<List<@Nullable Failure>> callback);
 }

@@ -1,11 +1,17 @@
 package io.postrider.core.handler;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs user code for one event loop. Callbacks run later on that loop, never inside the call. */
 public interface HandlerEngine {
+    /** The outcome of a code check or hook that could not run. It is no verdict, so the request may be repeated. */
+    Failure WORKER_UNAVAILABLE =
+            new Failure(ErrorCode.UNAVAILABLE, "the handler worker process is not available; see the node's log");
+
     /**
      * Opens a worker with its own thread and no loaded groups.
      *
@@ -14,14 +20,15 @@ public interface HandlerEngine {
     HandlerWorker openWorker(boolean preemptive);
 
     /**
-     * Compiles {@code definition} before this node needs it, then reports null or the reason why it cannot run here.
+     * Compiles {@code definition} before this node needs it, then reports null, {@code INVALID_ARGUMENT} or {@link #WORKER_UNAVAILABLE}.
      * If the code is cold and {@code sampleRecords} holds message records, they are run for a bounded time and the
      * results are discarded.
      */
-    void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback);
+    void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback);
 
     /** Like {@link #prepare}, for a group that is attached already, so its code needs no static check. */
-    default void prepareAccepted(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+    default void prepareAccepted(
+            GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
         prepare(definition, sampleRecords, callback);
     }
 }

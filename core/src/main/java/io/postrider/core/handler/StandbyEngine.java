@@ -1,6 +1,7 @@
 package io.postrider.core.handler;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.List;
@@ -49,12 +50,12 @@ public final class StandbyEngine implements HandlerEngine {
     }
 
     @Override
-    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
         engine.prepare(definition, sampleRecords, callback);
     }
 
     @Override
-    public void prepareAccepted(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+    public void prepareAccepted(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
         engine.prepareAccepted(definition, sampleRecords, callback);
     }
 }

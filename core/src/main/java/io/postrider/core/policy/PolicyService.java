@@ -1,6 +1,7 @@
 package io.postrider.core.policy;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.rpc.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,8 +35,8 @@ public interface PolicyService {
         }
     }
 
-    /** Reports for each check, possibly inside this call, null if all controllers allow it or else the first reason. */
-    void check(List<Check> checks, Consumer<List<@Nullable String>> callback);
+    /** Reports for each check, possibly inside this call, null if all controllers allow it or else the first failure. */
+    void check(List<Check> checks, Consumer<List<@Nullable Failure>> callback);
 
     /** Returns a node as hooks see it. */
     static Map<String, String> describeLocation(NodeInfo node) {

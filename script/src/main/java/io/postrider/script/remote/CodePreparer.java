@@ -1,8 +1,11 @@
 package io.postrider.script.remote;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.script.definition.DefinitionChecker;
 import io.postrider.script.worker.FailureText;
 import io.postrider.script.worker.RecentCache;
@@ -21,15 +24,13 @@ public final class CodePreparer {
     /** How often a run is repeated whose isolate was lost for another reason. */
     static final int MAX_ATTEMPT_COUNT = 10;
 
-    static final String UNAVAILABLE = "the handler worker process is not available; see the node's log";
-
     private final RemoteWorker worker;
     private final Executor loop;
     private final Executor analysisExecutor;
     /** False for code that was only loaded. */
     private final RecentCache<String, Boolean> isAcceptedByCodeHash;
 
-    private final Map<Request, List<Consumer<@Nullable String>>> callbacksByRequest = new HashMap<>();
+    private final Map<Request, List<Consumer<@Nullable Failure>>> callbacksByRequest = new HashMap<>();
 
     private record Request(String codeHash, boolean isAttached) {}
 
@@ -48,14 +49,14 @@ public final class CodePreparer {
      * Reports null, or the reason why the code cannot run. Code that {@code isAttached} is only loaded, because an earlier
      * release may have accepted what this one refuses.
      */
-    public void prepareCode(GroupDefinition definition, boolean isAttached, Consumer<@Nullable String> callback) {
+    public void prepareCode(GroupDefinition definition, boolean isAttached, Consumer<@Nullable Failure> callback) {
         Boolean isAccepted = isAcceptedByCodeHash.find(definition.codeHash());
         if (isAccepted != null && (isAccepted || isAttached)) {
             loop.execute(() -> callback.accept(null));
             return;
         }
         Request request = new Request(definition.codeHash(), isAttached);
-        List<Consumer<@Nullable String>> callbacks =
+        List<Consumer<@Nullable Failure>> callbacks =
                 callbacksByRequest.computeIfAbsent(request, _ -> new ArrayList<>());
         callbacks.add(callback);
         if (callbacks.size() == 1 && isAttached) {
@@ -72,7 +73,7 @@ public final class CodePreparer {
                     RemoteControllers.createSourceMap(definition));
             loop.execute(() -> evaluateCode(request, definition, 1));
         } catch (RuntimeException | StackOverflowError refusal) {
-            loop.execute(() -> reportOutcome(request, FailureText.describeFailure(refusal)));
+            loop.execute(() -> reportOutcome(request, createRefusal(FailureText.describeFailure(refusal))));
         }
     }
 
@@ -84,16 +85,20 @@ public final class CodePreparer {
                 isAcceptedByCodeHash.put(definition.codeHash(), !request.isAttached());
                 reportOutcome(request, null);
             } else if (result instanceof TaskResult.Failed failure) {
-                reportOutcome(request, StackTraces.prependLocation(failure.stack(), failure.message()));
+                reportOutcome(request, createRefusal(StackTraces.prependLocation(failure.stack(), failure.message())));
             } else if (attemptNumber < MAX_ATTEMPT_COUNT) {
                 evaluateCode(request, definition, attemptNumber + 1);
             } else {
-                reportOutcome(request, UNAVAILABLE);
+                reportOutcome(request, HandlerEngine.WORKER_UNAVAILABLE);
             }
         });
     }
 
-    private void reportOutcome(Request request, @Nullable String refusal) {
+    private static Failure createRefusal(String reason) {
+        return new Failure(ErrorCode.INVALID_ARGUMENT, reason);
+    }
+
+    private void reportOutcome(Request request, @Nullable Failure refusal) {
         Objects.requireNonNull(callbacksByRequest.remove(request)).forEach(callback -> callback.accept(refusal));
         if (callbacksByRequest.isEmpty()) {
             // A node that only checks code then keeps no worker process.

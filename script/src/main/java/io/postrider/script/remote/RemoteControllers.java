@@ -3,12 +3,15 @@ package io.postrider.script.remote;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.calls.Call;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.definition.SourceMap;
 import io.postrider.script.worker.FailureText;
@@ -48,7 +51,7 @@ final class RemoteControllers implements ControllerEvaluator {
     }
 
     @Override
-    public void evaluate(List<Call> calls, Consumer<List<@Nullable String>> callback) {
+    public void evaluate(List<Call> calls, Consumer<List<@Nullable Failure>> callback) {
         new Evaluation(List.copyOf(calls), callback)
                 .prepareSources(
                         calls.stream().map(Call::source).distinct().toList().iterator());
@@ -72,12 +75,12 @@ final class RemoteControllers implements ControllerEvaluator {
 
     private final class Evaluation {
         private final List<Call> calls;
-        private final Consumer<List<@Nullable String>> callback;
-        private final List<@Nullable String> reasons;
+        private final Consumer<List<@Nullable Failure>> callback;
+        private final List<@Nullable Failure> reasons;
         private final Set<Integer> pendingIndexes = new LinkedHashSet<>();
         private int lostBatchCount;
 
-        Evaluation(List<Call> calls, Consumer<List<@Nullable String>> callback) {
+        Evaluation(List<Call> calls, Consumer<List<@Nullable Failure>> callback) {
             this.calls = calls;
             this.callback = callback;
             reasons = new ArrayList<>(Collections.nCopies(calls.size(), null));
@@ -91,8 +94,12 @@ final class RemoteControllers implements ControllerEvaluator {
             }
             String source = sources.next();
             preparer.prepareCode(defineController(source), false, refusal -> {
+                if (HandlerEngine.WORKER_UNAVAILABLE.equals(refusal)) {
+                    abandonCalls();
+                    return;
+                }
                 if (refusal != null) {
-                    failCalls(call -> call.source().equals(source), refusal);
+                    failCalls(call -> call.source().equals(source), refusal.message());
                 }
                 prepareSources(sources);
             });
@@ -105,14 +112,22 @@ final class RemoteControllers implements ControllerEvaluator {
             worker.submit(batch, () -> {
                 batch.results.forEach(result -> recordResult(indexes.get(result.taskIndex()), result));
                 if (pendingIndexes.size() == indexes.size() && ++lostBatchCount == CodePreparer.MAX_ATTEMPT_COUNT) {
-                    failCalls(_ -> true, CodePreparer.UNAVAILABLE);
-                }
-                if (pendingIndexes.isEmpty()) {
+                    abandonCalls();
+                } else if (pendingIndexes.isEmpty()) {
                     callback.accept(reasons);
                 } else {
                     runPendingCalls();
                 }
             });
+        }
+
+        private void abandonCalls() {
+            pendingIndexes.forEach(index -> reasons.set(index, HandlerEngine.WORKER_UNAVAILABLE));
+            callback.accept(reasons);
+        }
+
+        private void vetoCall(int index, String reason) {
+            reasons.set(index, new Failure(ErrorCode.VETOED, reason));
         }
 
         private void addCall(WorkBatch batch, Call call) {
@@ -138,10 +153,10 @@ final class RemoteControllers implements ControllerEvaluator {
             if (result instanceof TaskResult.Committed committed && pendingIndexes.remove(index)) {
                 committed
                         .effects()
-                        .forEach(effect -> reasons.set(index, FailureText.truncate(((Effect.Log) effect).text())));
+                        .forEach(effect -> vetoCall(index, FailureText.truncate(((Effect.Log) effect).text())));
             } else if (result instanceof TaskResult.Failed failure && pendingIndexes.remove(index)) {
                 String cause = (failure.message() + "\n" + failure.stack()).strip();
-                reasons.set(index, call.hook() + " failed: " + cause);
+                vetoCall(index, call.hook() + " failed: " + cause);
                 // A bulk request must not wait for a stopped hook once per mailbox.
                 if (failure.message().startsWith("run ")) {
                     failCalls(
@@ -156,7 +171,7 @@ final class RemoteControllers implements ControllerEvaluator {
             for (int index : List.copyOf(pendingIndexes)) {
                 if (isAffected.test(calls.get(index))) {
                     pendingIndexes.remove(index);
-                    reasons.set(index, calls.get(index).hook() + " failed: " + cause);
+                    vetoCall(index, calls.get(index).hook() + " failed: " + cause);
                 }
             }
         }

@@ -17,6 +17,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
@@ -76,7 +77,7 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
                     loop,
                     router,
                     engine,
-                    (checks, callback) -> callback.accept(Collections.<@Nullable String>nCopies(checks.size(), null)),
+                    (checks, callback) -> callback.accept(Collections.<@Nullable Failure>nCopies(checks.size(), null)),
                     this,
                     new RequestValidator(Limits.DEFAULT, false),
                     SETTINGS));

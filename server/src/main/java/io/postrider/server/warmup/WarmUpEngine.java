@@ -8,6 +8,7 @@ import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ record WarmUpEngine(EventLoop loop, Effect.Send send) implements HandlerEngine, 
     }
 
     @Override
-    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
         loop.execute(() -> callback.accept(null));
     }
 

@@ -25,6 +25,7 @@ public final class HandlerRuntime {
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
     int controllerDelayMs;
+    boolean areChecksUnavailable;
     boolean vetoed;
     int longestTimeSliceMs;
 
@@ -54,6 +55,11 @@ public final class HandlerRuntime {
 
     public void setFaults(EngineFaults faults) {
         this.faults = faults;
+    }
+
+    /** Makes code checks and hooks end as if their worker process could not start. */
+    public void setChecksUnavailable(boolean value) {
+        areChecksUnavailable = value;
     }
 
     public void setControllerDelayMs(int controllerDelayMs) {

@@ -8,6 +8,8 @@ import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,22 +52,27 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
     }
 
     @Override
-    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable String> callback) {
+    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
         scheduleAfterDelay(0, () -> {
             for (ByteReader reader = new ByteReader(sampleRecords); reader.hasRemaining(); ) {
                 ReceivedMessage.readMessage(reader, -1);
             }
-            callback.accept(runtime.behavior.findCompileError(node, definition));
+            String error = runtime.behavior.findCompileError(node, definition);
+            Failure refusal = error == null ? null : new Failure(ErrorCode.INVALID_ARGUMENT, error);
+            callback.accept(runtime.areChecksUnavailable ? WORKER_UNAVAILABLE : refusal);
         });
     }
 
     /** A simulated controller refuses the hooks that its source text names. */
     @Override
-    public void evaluate(List<Call> calls, Consumer<List<@Nullable String>> callback) {
+    public void evaluate(List<Call> calls, Consumer<List<@Nullable Failure>> callback) {
         scheduleAfterDelay(runtime.controllerDelayMs, () -> {
-            List<@Nullable String> reasons = new ArrayList<>();
+            List<@Nullable Failure> reasons = new ArrayList<>();
             for (Call call : calls) {
-                reasons.add(call.source().contains(call.hook()) ? "the controller refuses " + call.hook() : null);
+                Failure veto = call.source().contains(call.hook())
+                        ? new Failure(ErrorCode.VETOED, "the controller refuses " + call.hook())
+                        : null;
+                reasons.add(runtime.areChecksUnavailable ? WORKER_UNAVAILABLE : veto);
             }
             runtime.vetoed |= reasons.stream().anyMatch(Objects::nonNull);
             callback.accept(reasons);

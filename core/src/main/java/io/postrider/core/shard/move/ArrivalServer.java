@@ -1,6 +1,7 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.handler.CodePreparation;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
@@ -67,10 +68,13 @@ public final class ArrivalServer {
                 new PolicyService.Check("allowMove", request.sourceNode().site(), request.controller(), argument),
                 new PolicyService.Check("allowArrival", node.site(), request.controller(), argument));
         leadership.context.policy().check(checks, reasons -> {
-            String reason = reasons.getFirst() != null ? reasons.getFirst() : reasons.getLast();
-            if (reason != null) {
+            Failure refusal = reasons.getFirst() != null ? reasons.getFirst() : reasons.getLast();
+            if (HandlerEngine.WORKER_UNAVAILABLE.equals(refusal)) {
+                onPrepared(request, refusal, responder);
+            } else if (refusal != null) {
                 responder.accept(new Failure(
-                        ErrorCode.VETOED, "a controller refused the move of '" + request.name() + "': " + reason));
+                        ErrorCode.VETOED,
+                        "a controller refused the move of '" + request.name() + "': " + refusal.message()));
             } else {
                 CodePreparation.prepareAcceptedGroups(
                         leadership.context.engine(),
@@ -98,7 +102,12 @@ public final class ArrivalServer {
 
     private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
         Failure failure = codeFailure != null ? codeFailure : leadership.growth.budget.checkSpace();
-        if (failure != null) {
+        if (HandlerEngine.WORKER_UNAVAILABLE.equals(failure)) {
+            responder.accept(new Failure(
+                    ErrorCode.MOVE_ABORTED,
+                    "'" + request.name() + "' cannot move to "
+                            + leadership.context.node().getName() + ": " + HandlerEngine.WORKER_UNAVAILABLE.message()));
+        } else if (failure != null) {
             responder.accept(failure);
         } else {
             ArrivalWarmUp.start(leadership, moves.scheduler, request, () -> reserve(request, responder));

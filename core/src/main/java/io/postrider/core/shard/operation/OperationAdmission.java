@@ -1,5 +1,6 @@
 package io.postrider.core.shard.operation;
 
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -99,10 +100,13 @@ final class OperationAdmission {
             }
             leadership.context.policy().check(checks, reasons -> {
                 for (int index = reasons.size() - 1; index >= 0; index--) {
-                    if (reasons.get(index) != null) {
-                        Failure veto = new Failure(
-                                ErrorCode.VETOED, checks.get(index).hook() + " refused: " + reasons.get(index));
-                        verdicts.put(checkedItems.get(index), new Operation.Refuse(veto));
+                    Failure failure = reasons.get(index);
+                    if (failure != null && failure.code() == ErrorCode.VETOED) {
+                        failure = new Failure(
+                                ErrorCode.VETOED, checks.get(index).hook() + " refused: " + failure.message());
+                    }
+                    if (failure != null) {
+                        verdicts.put(checkedItems.get(index), new Operation.Refuse(failure));
                     }
                 }
                 if (!leadership.hasEnded()) {
@@ -118,6 +122,11 @@ final class OperationAdmission {
             if (verdict instanceof Operation.Refuse refusal && !(item.operation instanceof Operation.Deduplicated)) {
                 // A channel that a late copy opens has no messages.
                 item.finish(refusal.failure());
+            } else if (verdict instanceof Operation.Refuse(Failure failure)
+                    && failure.equals(HandlerEngine.WORKER_UNAVAILABLE)
+                    && item.request.requestId().sessionId() < 0) {
+                // A handler's effect is repeated with the same request id, which a logged refusal would decide forever.
+                item.finish(new Failure(failure.code(), failure.message(), true));
             } else {
                 itemsByVerdict.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(item);
             }

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ControlEffectRunner {
     /** Each control effect owns this many consecutive request ids. */
     private static final int MAX_MOVE_ATTEMPTS = 4;
+
+    private static final int RETRY_DELAY_MS = 1000;
 
     private final Leadership leadership;
 
@@ -77,6 +80,40 @@ final class ControlEffectRunner {
         return slot;
     }
 
+    /** Repeats an operation whose code check or controllers could not run. */
+    private Cancellable executeUntilDecided(
+            String target,
+            long targetId,
+            RequestId requestId,
+            Operation operation,
+            ClusterAccess.OperationCallback callback) {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(leadership
+                .context
+                .cluster()
+                .execute(target, targetId, requestId, operation, new ClusterAccess.OperationCallback() {
+                    @Override
+                    public void onResult(long mailboxId, OperationResult result) {
+                        if (result instanceof Failure failure
+                                && failure.code() == ErrorCode.UNAVAILABLE
+                                && failure.pending()) {
+                            slot.setStep(leadership.schedule(
+                                    RETRY_DELAY_MS,
+                                    () -> slot.setStep(
+                                            executeUntilDecided(target, targetId, requestId, operation, callback))));
+                        } else {
+                            callback.onResult(mailboxId, result);
+                        }
+                    }
+
+                    @Override
+                    public void onPending(boolean advanced) {
+                        callback.onPending(advanced);
+                    }
+                }));
+        return slot;
+    }
+
     /** Commits the target's id first, so that a retry cannot act on a later mailbox of the same name. */
     private Cancellable executeOnBoundTarget(
             Mailbox source,
@@ -88,7 +125,7 @@ final class ControlEffectRunner {
         Outbox outbox = source.getOrCreateOutbox();
         long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
         if (boundId != 0) {
-            return cluster.execute(target, boundId, requestId, operation, onResult);
+            return executeUntilDecided(target, boundId, requestId, operation, onResult);
         }
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
@@ -96,7 +133,8 @@ final class ControlEffectRunner {
                 onResult.onResult(targetId, result);
                 return;
             }
-            Runnable onBound = () -> slot.setStep(cluster.execute(target, targetId, requestId, operation, onResult));
+            Runnable onBound =
+                    () -> slot.setStep(executeUntilDecided(target, targetId, requestId, operation, onResult));
             slot.setStep(leadership.track(complete -> {
                 leadership.propose(
                         new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),

@@ -2,6 +2,7 @@ package io.postrider.server.node.policy;
 
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.policy.PolicyService;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.topology.ControllerSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,7 +18,7 @@ public record ControllerPolicy(
         ControllerCache cache, ControllerQuorum quorum, EventLoop loop, ControllerEvaluator evaluator)
         implements PolicyService {
     @Override
-    public void check(List<Check> checks, Consumer<List<@Nullable String>> callback) {
+    public void check(List<Check> checks, Consumer<List<@Nullable Failure>> callback) {
         if (checks.isEmpty()) {
             callback.accept(List.of());
             return;
@@ -31,7 +32,7 @@ public record ControllerPolicy(
         });
     }
 
-    private void evaluateChecks(List<Check> checks, Consumer<List<@Nullable String>> callback) {
+    private void evaluateChecks(List<Check> checks, Consumer<List<@Nullable Failure>> callback) {
         Map<String, String> sourcesBySite = cache.getSourcesBySite();
         List<ControllerEvaluator.Call> calls = new ArrayList<>();
         IntArrayList checkIndexes = new IntArrayList();
@@ -47,7 +48,7 @@ public record ControllerPolicy(
                 }
             }
         }
-        List<@Nullable String> reasons = Arrays.asList(new String[checks.size()]);
+        List<@Nullable Failure> reasons = Arrays.asList(new Failure[checks.size()]);
         if (calls.isEmpty()) {
             callback.accept(reasons);
             return;
