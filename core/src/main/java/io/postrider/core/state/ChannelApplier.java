@@ -10,7 +10,6 @@ import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +19,12 @@ final class ChannelApplier {
 
     static OperationResult openChannel(Mailbox mailbox, SenderIdentity sender, Interner interner) {
         Channel channel = mailbox.channels.findBySender(sender);
-        Failure refusal = channel == null ? null : checkReopening(channel, sender);
+        boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender);
+        Failure refusal = channel == null || isTakeover ? null : checkReopening(channel.sender.identity(), sender);
         if (refusal != null) {
             return refusal;
         }
-        if (channel == null || channel.isExpired() || channel.sender.identity().generation() < sender.generation()) {
+        if (channel == null || isTakeover || channel.isExpired() || channel.sender.identity().generation() < sender.generation()) {
             // A new channel id fences the earlier generation, whose numbering continues.
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
             if (channel != null) {
@@ -50,23 +50,11 @@ final class ChannelApplier {
         }
     }
 
-    private static @Nullable Failure checkReopening(Channel channel, SenderIdentity sender) {
-        SenderIdentity current = channel.sender.identity();
-        // A device can claim any generation, so an operator must be able to reset its expired channel.
-        boolean mayReset =
-                channel.isExpired() && Ownership.isOperator(sender.owner()) && !Ownership.isOperator(current.owner());
-        if (current.generation() > sender.generation() && !mayReset) {
-            return new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again");
-        }
-        return current.generation() == sender.generation() || mayTakeFromOperator(channel, sender)
-                ? Ownership.checkInstance(current, sender)
-                : Ownership.checkAccess("sender", sender.name(), current.owner(), sender.owner());
-    }
-
-    /** An operator's finished test under the name of a device must not lock that device out. */
-    private static boolean mayTakeFromOperator(Channel channel, SenderIdentity sender) {
-        return channel.sender.owner().equals(Principal.OPERATOR_NAME)
-                && (channel.closed || sender.owner().equals(DeviceToken.SHARED.name()));
+    private static @Nullable Failure checkReopening(SenderIdentity current, SenderIdentity sender) {
+        Failure refusal = Ownership.checkInstance(current, sender);
+        return refusal == null && current.generation() > sender.generation()
+                ? new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again")
+                : refusal;
     }
 
     static OperationResult closeChannel(Mailbox mailbox, Operation.CloseChannel close) {

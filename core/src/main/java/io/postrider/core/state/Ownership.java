@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Channel;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;
@@ -11,13 +12,35 @@ import org.jspecify.annotations.Nullable;
 public final class Ownership {
     private Ownership() {}
 
-    /** Refuses to share one generation between two owners, because each would suppress the other's messages. */
+    /**
+     * Refuses a sender whose name another owner holds. A device can claim any generation, so a higher one counts only if its owner
+     * is the same or has a higher rank.
+     */
     public static @Nullable Failure checkInstance(SenderIdentity current, SenderIdentity requested) {
-        return current.generation() != requested.generation()
-                        || current.owner().isEmpty()
+        return current.owner().isEmpty()
                         || current.owner().equals(requested.owner())
+                        || (hasHigherRank(current, requested) && current.generation() > requested.generation())
                 ? null
                 : createRefusal("sender", current.name(), current.owner(), requested.owner());
+    }
+
+    /** Returns whether the sender name of {@code channel} passes to the owner of {@code requested}. */
+    static boolean mayTakeName(Channel channel, SenderIdentity requested) {
+        SenderIdentity current = channel.sender.identity();
+        // An operator's finished test under the name of a device must not lock that device out.
+        boolean isReleased = channel.closed
+                && current.owner().equals(Principal.OPERATOR_NAME)
+                && current.generation() < requested.generation();
+        return current.kind() == SenderIdentity.Kind.NAMED && (isReleased || hasHigherRank(requested, current));
+    }
+
+    private static boolean hasHigherRank(SenderIdentity first, SenderIdentity second) {
+        return getRank(first.owner()) > getRank(second.owner());
+    }
+
+    /** An issued token outranks the shared one, so that a device can change to a token of its own. */
+    private static int getRank(String owner) {
+        return isOperator(owner) ? 2 : owner.equals(DeviceToken.SHARED.name()) ? 0 : 1;
     }
 
     /** What the shared token owns is open to all, so that a device can change to a token of its own. */

@@ -37,11 +37,30 @@ class ChannelApplierTest {
 
     @Test
     void senderNamePassesToAnIssuedTokenButNotFromIt() {
-        List<String> owners = List.of("operator", "device", "gateway", "gateway", "device", "other", "operator");
+        List<String> owners = List.of("device", "gateway", "gateway", "device", "other", "operator", "device");
         assertThat(IntStream.range(0, owners.size())
                         .mapToObj(index -> openChannel(SenderIdentity.Kind.NAMED, index + 1, owners.get(index))
                                 instanceof OperationResult.ChannelState))
-                .containsExactly(true, true, true, true, false, false, true);
+                .containsExactly(true, true, true, false, false, true, false);
+    }
+
+    /** SENDER_FENCED would end the channels of the owner's sender to all other mailboxes too. */
+    @ParameterizedTest
+    @CsvSource({"device, operator", "gateway, operator", "device, gateway", "other, gateway"})
+    void generationOfADeviceFencesNoOtherOwner(String device, String owner) {
+        for (int generation = 1; generation <= 3; generation++) {
+            shard.execute(1, new Operation.OpenChannel(createSender(generation, generation, device)));
+            OperationResult result = shard.execute(1, new Operation.OpenChannel(createSender(generation, 2, owner)));
+            if (device.equals("other")) {
+                assertThat(result).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+            } else {
+                int channelId = ((OperationResult.ChannelState) result).channelId();
+                assertThat(shard.execute(1, new Operation.OpenChannel(createSender(generation, 9, device))))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+                assertThat(appendMessage(channelId, device)).containsExactly(Reason.UNKNOWN_CHANNEL);
+                assertThat(appendMessage(channelId, owner)).isEmpty();
+            }
+        }
     }
 
     @ParameterizedTest
@@ -82,17 +101,18 @@ class ChannelApplierTest {
                 .isInstanceOf(OperationResult.ChannelState.class);
     }
 
-    @Test
-    void issuedTokenGetsASenderNameOfTheOperatorOnlyAfterItIsClosed() {
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway", "device"})
+    void deviceGetsASenderNameOfTheOperatorOnlyAfterItIsClosed(String device) {
         int channelId =
                 ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 1, "operator")).channelId();
-        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "gateway"))
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, device))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
         assertThat(appendMessage(channelId, "")).isEmpty();
 
         shard.execute(1, new Operation.CloseChannel(channelId, "operator"));
 
-        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "gateway"))
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, device))
                 .isEqualTo(new OperationResult.ChannelState(channelId + 1, 2, 1));
     }
 
@@ -106,6 +126,10 @@ class ChannelApplierTest {
 
     private OperationResult openChannel(SenderIdentity.Kind kind, int generation, String owner) {
         return shard.execute(1, new Operation.OpenChannel(new SenderIdentity(kind, "rig", generation, "", owner)));
+    }
+
+    private static SenderIdentity createSender(int nameIndex, int generation, String owner) {
+        return new SenderIdentity(SenderIdentity.Kind.NAMED, "rig-" + nameIndex, generation, "", owner);
     }
 
     private List<Reason> appendMessage(int channelId, String device) {
