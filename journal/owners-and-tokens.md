@@ -16,6 +16,17 @@ which keeps those of 0.4.0 working.
 The first rule gave a subscription to its creator alone. Our own verification workload creates subscriptions as the operator and reads them from Python,
 so users will too. The second rule gave it to its first reader, which let any device acknowledge an operator's unread messages. Now the operator names the reader.
 
+The shared token could at first take an operator's open sender name, so that a test under a device's name would not lock that device out.
+A device could also open a name first with a high generation. The operator then got `SENDER_FENCED`, which ends a sender's channels to all
+mailboxes. Generations now order only the instances of one owner. Between owners the rank decides: operator, issued token, shared token.
+
+## Repeated opens over HTTP
+
+`POST /v1/channels` without a generation allocates one. A request that had waited in a frozen node, or for a directory shard, got a higher
+generation than its own retry, and fenced it. Nothing in the request distinguishes it from a new instance, except that its client has
+closed the connection. The node therefore checks the connection after the allocation: if it is still open, a retry gets a later generation.
+That fails only if the network also loses the close. A generation from `POST /v1/senders`, which the Python client uses, needs no such check.
+
 ## Tokens
 
 Copying all tokens to 2,000 nodes does not scale. A token therefore carries its signed patterns, and only revoked ids travel, with the controllers.

@@ -90,7 +90,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             // After a refusal, such a client may or may not send its body.
             boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
             keepAlive = HttpUtil.isKeepAlive(request) && !expectsContinue;
-            invocation = routes.authorizeRequest(request);
+            invocation = routes.authorizeRequest(request, context.channel()::isActive);
             memory.checkRequestSize(HttpUtil.getContentLength(request, 0L));
             keepAlive = HttpUtil.isKeepAlive(request);
             if (expectsContinue) {

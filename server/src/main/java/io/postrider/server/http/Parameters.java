@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The arguments of a request or of one item of a bulk request. Each is a member of the body or a query parameter. */
-record Parameters(Map<String, List<String>> query, JsonNode body, Principal principal) {
+record Parameters(Map<String, List<String>> query, JsonNode body, Principal principal, BooleanSupplier isConnected) {
     /** The largest integer that every JSON parser reads exactly. */
     static final long MAX_INTEGER = (1L << 53) - 1;
 
@@ -60,7 +61,7 @@ record Parameters(Map<String, List<String>> query, JsonNode body, Principal prin
             throw createInvalidArgument(name + " must be an array");
         }
         List<Parameters> items = new ArrayList<>();
-        body.path(name).forEach(item -> items.add(new Parameters(Map.of(), item, principal)));
+        body.path(name).forEach(item -> items.add(new Parameters(Map.of(), item, principal, isConnected)));
         return items;
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -96,7 +97,7 @@ final class Routes {
         addResource("/openapi.yaml", "/web/openapi.yaml", "application/yaml");
     }
 
-    Invocation authorizeRequest(HttpRequest request) {
+    Invocation authorizeRequest(HttpRequest request, BooleanSupplier isConnected) {
         QueryStringDecoder uri =
                 QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
         Map<String, Route> routesByMethod = routesByPath.get(uri.rawPath());
@@ -115,7 +116,7 @@ final class Routes {
                 authenticator.requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
         try {
             Map<String, List<String>> query = uri.parameters();
-            return body -> route.endpoint().start(new Parameters(query, body, principal));
+            return body -> route.endpoint().start(new Parameters(query, body, principal, isConnected));
         } catch (IllegalArgumentException exception) {
             throw Parameters.createInvalidArgument("invalid query: " + exception.getMessage());
         }
@@ -163,7 +164,7 @@ final class Routes {
             List<CompletableFuture<?>> results = new ArrayList<>();
             for (JsonNode item : parameters.body()) {
                 try {
-                    results.add(single.apply(new Parameters(parameters.query(), item, parameters.principal())));
+                    results.add(single.apply(new Parameters(parameters.query(), item, parameters.principal(), parameters.isConnected())));
                 } catch (PostriderException exception) {
                     results.add(CompletableFuture.failedFuture(exception));
                 }

@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
@@ -83,7 +84,8 @@ final class SendingEndpoints {
                 });
             };
             if (givenGeneration == 0) {
-                allocateGeneration(call, sender, open);
+                allocateGeneration(
+                        call, sender, generation -> runIfConnected(call, parameters, () -> open.accept(generation)));
             } else if (givenGeneration <= allocatedGenerations[ShardIds.getDirectoryShard(sender)]) {
                 open.accept(givenGeneration);
             } else {
@@ -118,6 +120,21 @@ final class SendingEndpoints {
                 append.verifyAndSendBodies();
             }
         });
+    }
+
+    /**
+     * A client that has abandoned its request may have repeated it, and a generation that was allocated since then would fence that
+     * retry. While the connection is open, any retry gets a later generation.
+     */
+    private void runIfConnected(Call<?> call, Parameters parameters, Runnable step) {
+        // The loop serves the connection too, and first handles the other events of its current poll.
+        call.setStep(gateway.getRouter().getLoop().schedule(0, TimeUnit.MILLISECONDS, () -> {
+            if (parameters.isConnected().getAsBoolean()) {
+                step.run();
+            } else {
+                call.finish(new Failure(ErrorCode.UNAVAILABLE, "the client has closed its connection"));
+            }
+        }));
     }
 
     /** The call that has opened a channel to {@code mailbox} has cached its location. */

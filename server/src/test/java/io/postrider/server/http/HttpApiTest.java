@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import java.util.Scanner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,6 +68,39 @@ class HttpApiTest {
         cluster.client.deleteMailbox(Selector.of("http/fence"), true).join();
         cluster.client.createMailbox("http/fence").join();
         assertError(sendBodies(1, second.readField("/channel").asText(), 2, "2"), 410, "SENDER_EXPIRED");
+    }
+
+    @Test
+    void abandonedOpenDoesNotFenceItsRetry() throws Exception {
+        cluster.client.createMailbox("http/retry").join();
+        String requestLine = "POST /v1/channels?sender=rig&mailbox=http/retry";
+        String token = cluster.file.deriveToken(Role.DEVICE);
+        Result retry;
+        try {
+            try (Socket socket = new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    cluster.local.listNodes().get(2).port())) {
+                socket.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                // Unread input would turn the close into a reset, which discards the request.
+                new Scanner(socket.getInputStream(), StandardCharsets.US_ASCII).findWithinHorizon("}", 0);
+                cluster.local.pauseMachine(2);
+                String request = requestLine + " HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+                socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            }
+            retry = callAsDevice(requestLine, "");
+        } finally {
+            cluster.local.resumeMachine(2);
+            cluster.local.waitUntilServing();
+        }
+        // These take the path of the abandoned request, which therefore ends before them.
+        for (int index = 0; index < 20; index++) {
+            assertThat(cluster.sendRequest(2, token, "POST /v1/channels?sender=other&mailbox=http/retry", "")
+                            .status())
+                    .isEqualTo(200);
+        }
+
+        assertThat(sendBodies(0, retry.readField("/channel").asText(), 1, "1").text())
+                .isEqualTo("{\"lastSequence\":1}");
     }
 
     @Test
