@@ -85,5 +85,5 @@ With these in the workload, 20,400 seeds passed at 111bb35, 2 of 72,000 failed a
 | 3116405 | `recover` looked for unlisted voters only. The missing one was a learner whose promotion was not committed. | None |
 | 3118224 | Planning skipped a replay for another group, and the worker deferred the empty task. The group never committed, so the backlog stayed full. | `PreemptionTest` |
 
-`MoveThrottlingTest` saw no throttling for 1 of seeds 1 to 6. `OutgoingMove` ignores proposed messages when it decides to depart,
-which may be the cause. That is not confirmed.
+`MoveThrottlingTest` saw no throttling for 6 of seeds 1 to 30. `OutgoingMove` estimated the remainder from applied messages only, so a copy
+looked convergent while the log held more, and that went into the pause. With the proposed bytes counted, all 30 seeds pass.

@@ -24,7 +24,10 @@ final class ChannelApplier {
         if (refusal != null) {
             return refusal;
         }
-        if (channel == null || isTakeover || channel.isExpired() || channel.sender.identity().generation() < sender.generation()) {
+        if (channel == null
+                || isTakeover
+                || channel.isExpired()
+                || channel.sender.identity().generation() < sender.generation()) {
             // A new channel id fences the earlier generation, whose numbering continues.
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
             if (channel != null) {

@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
@@ -9,6 +8,7 @@ import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** The arguments of a request or of one item of a bulk request. Each is a member of the body or a query parameter. */
 record Parameters(Map<String, List<String>> query, JsonNode body, Principal principal, BooleanSupplier isConnected) {

@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import java.util.function.BooleanSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -164,7 +164,8 @@ final class Routes {
             List<CompletableFuture<?>> results = new ArrayList<>();
             for (JsonNode item : parameters.body()) {
                 try {
-                    results.add(single.apply(new Parameters(parameters.query(), item, parameters.principal(), parameters.isConnected())));
+                    results.add(single.apply(new Parameters(
+                            parameters.query(), item, parameters.principal(), parameters.isConnected())));
                 } catch (PostriderException exception) {
                     results.add(CompletableFuture.failedFuture(exception));
                 }

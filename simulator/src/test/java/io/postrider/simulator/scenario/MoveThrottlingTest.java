@@ -14,9 +14,16 @@ class MoveThrottlingTest {
     private static final String MAILBOX = "rig";
 
     @ParameterizedTest
-    @CsvSource({"20000, 2200, true", "20, 100, false", "20, 2200, false"})
-    void moveThrottlesSendersOnlyIfTheCopyDoesNotConverge(int messageBytes, int backlogKib, boolean isThrottled) {
-        Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    @CsvSource({
+        "1, 20000, 2200, true",
+        "4, 20000, 2200, true",
+        "13, 20000, 2200, true",
+        "1, 20, 100, false",
+        "1, 20, 2200, false"
+    })
+    void moveThrottlesSendersOnlyIfTheCopyDoesNotConverge(
+            long seed, int messageBytes, int backlogKib, boolean isThrottled) {
+        Scenario scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
         SimulatedMachine source = scenario.getMachine(0);
         scenario.createMailbox(MAILBOX, source, "check");
         Subscription subscription = scenario.cluster.await(scenario.operator.openSubscription(MAILBOX, "unread"));

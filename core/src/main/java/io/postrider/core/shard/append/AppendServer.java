@@ -30,7 +30,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -263,7 +263,7 @@ public final class AppendServer {
         }
 
         leadership.counters.acceptedBytes += runs.length();
-        List<OutgoingMove> batchMoves = moves.findMoves(runs);
+        Map<OutgoingMove, Integer> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
                 runs,
                 batch.getDevice(),
@@ -272,9 +272,8 @@ public final class AppendServer {
                 batchMoves.isEmpty()
                         ? responder
                         : new MoveAnnouncement(leadership.state, moves, batchMoves, runs, responder));
-        for (OutgoingMove move : batchMoves) {
-            move.streamWait.onBatchProposed(batch.request().connectingShardIds().contains(move.destinationShardId));
-        }
+        batchMoves.forEach((move, byteCount) -> move.onBatchProposed(
+                byteCount, batch.request().connectingShardIds().contains(move.destinationShardId)));
     }
 
     /** Refuses the runs of {@code deferred} and of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */

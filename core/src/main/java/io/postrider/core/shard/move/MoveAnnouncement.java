@@ -18,13 +18,17 @@ import java.util.function.Consumer;
  * redirects the sender, whose next batch would otherwise be sent twice.
  */
 public record MoveAnnouncement(
-        ShardState state, MoveDriver driver, List<OutgoingMove> moves, Slice runs, Consumer<Response> responder)
+        ShardState state,
+        MoveDriver driver,
+        Map<OutgoingMove, Integer> bytesByMove,
+        Slice runs,
+        Consumer<Response> responder)
         implements Consumer<Response> {
     @Override
     public void accept(Response response) {
-        moves.forEach(move -> move.streamWait.onBatchAccepted());
+        bytesByMove.forEach(OutgoingMove::onBatchAccepted);
         Runnable nextStep = () -> sendResponse(((DataResponse.Appended) response).refusals());
-        moves.stream()
+        bytesByMove.keySet().stream()
                 .filter(move -> move.equals(driver.findMove(move.mailbox)) && move.holdsMessages())
                 .findFirst()
                 .ifPresentOrElse(
@@ -36,12 +40,15 @@ public record MoveAnnouncement(
     private void sendResponse(List<RunRefusal> appliedRefusals) {
         Map<Integer, RunRefusal> refusals = new TreeMap<>();
         appliedRefusals.forEach(refusal -> refusals.put(refusal.runIndex(), refusal));
-        if (moves.stream().anyMatch(move -> state.findHint(move.mailbox.id) != null)) {
+        if (bytesByMove.keySet().stream().anyMatch(move -> state.findHint(move.mailbox.id) != null)) {
             addRedirects(refusals);
         }
         responder.accept(new DataResponse.Appended(
                 List.copyOf(refusals.values()),
-                moves.stream().map(move -> move.destinationShardId).distinct().toList()));
+                bytesByMove.keySet().stream()
+                        .map(move -> move.destinationShardId)
+                        .distinct()
+                        .toList()));
     }
 
     /** Gives each saved run of a departed mailbox a refusal that acknowledges all its messages. */

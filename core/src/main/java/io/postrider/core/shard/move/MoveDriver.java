@@ -15,8 +15,10 @@ import io.postrider.protocol.rpc.Response;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,20 +61,22 @@ public final class MoveDriver {
         return servedMoves.get(mailbox.id);
     }
 
-    /** Returns the moves of the mailboxes that have a run in {@code runs}. */
-    public List<OutgoingMove> findMoves(Slice runs) {
+    /** Returns the moves of the mailboxes that have a run in {@code runs}, with the size of those runs. */
+    public Map<OutgoingMove, Integer> findMoves(Slice runs) {
         if (servedMoves.isEmpty()) {
-            return List.of();
+            return Map.of();
         }
-        Set<OutgoingMove> moves = new LinkedHashSet<>();
+        Map<OutgoingMove, Integer> bytesByMove = new LinkedHashMap<>();
         int end = runs.offset() + runs.length();
-        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+        for (int position = runs.offset(); position < end; ) {
+            int runEnd = MessageRun.findEnd(runs.array(), position);
             OutgoingMove move = servedMoves.get(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
             if (move != null) {
-                moves.add(move);
+                bytesByMove.merge(move, runEnd - position, Integer::sum);
             }
+            position = runEnd;
         }
-        return List.copyOf(moves);
+        return bytesByMove;
     }
 
     public List<OutgoingMove> listMoves() {

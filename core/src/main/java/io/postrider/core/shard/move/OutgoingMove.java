@@ -41,8 +41,8 @@ public final class OutgoingMove {
     final long moveId;
     public final int destinationShardId;
     public final long startMs;
-    public final StreamWait streamWait;
 
+    private final StreamWait streamWait;
     private final Leadership leadership;
     private final MoveDriver driver;
     private final HandlerWait handlerWait;
@@ -55,6 +55,9 @@ public final class OutgoingMove {
     private int roundCount;
     private long roundStartMs;
     private long roundBytes = Long.MAX_VALUE;
+    /** The size of the mailbox's messages that are proposed and not yet applied. They would join the remainder. */
+    private long proposedBytes;
+
     private long lastHandlerWaitMs;
     private boolean isBusy;
     private boolean hasAwaitedGap;
@@ -140,7 +143,7 @@ public final class OutgoingMove {
             departIfDrained();
             return;
         }
-        long remainingBytes = transfer.estimateRemainingBytes();
+        long remainingBytes = transfer.estimateRemainingBytes() + proposedBytes;
         int chunkBytes = leadership.context.settings().chunkBytes();
         // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
         boolean isRemainderSmall = remainingBytes
@@ -163,6 +166,16 @@ public final class OutgoingMove {
         } else {
             proposeDeparture();
         }
+    }
+
+    public void onBatchProposed(int byteCount, boolean isSenderConnecting) {
+        proposedBytes += byteCount;
+        streamWait.onBatchProposed(isSenderConnecting);
+    }
+
+    void onBatchAccepted(int byteCount) {
+        proposedBytes -= byteCount;
+        streamWait.onBatchAccepted();
     }
 
     /** Returns whether new messages should wait for the departure. */

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Times the steps of a busy mailbox's move by the batches of its senders. See journal/move-between-batches.md. */
-public final class StreamWait {
+final class StreamWait {
     /** Exceeds the longest interval between the batches of a stream. */
     private static final long BATCH_TIMEOUT_MS = 25;
 
@@ -48,7 +48,7 @@ public final class StreamWait {
         startWait(nextStep);
     }
 
-    public void onBatchProposed(boolean isSenderConnecting) {
+    void onBatchProposed(boolean isSenderConnecting) {
         if (isSenderConnecting) {
             connectingUntilMs = leadership.getMonotonicMs() + BATCH_TIMEOUT_MS;
         }
