@@ -58,7 +58,7 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
 declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions): Record<string, number> | void;
 
 /**
- * Replaces a group's code without missing a message. The old code first handles its backlog, unless `immediate`.
+ * Replaces a group's code without missing a message. The old code first handles its backlog, unless it fails or `immediate` is set.
  * The briefcase, the timers and omitted options are kept. A suspended group retries with the new code.
  */
 declare function replaceGroup(selector: Selector, group: Group, options?: AttachOptions & { immediate?: boolean }): void;

@@ -30,3 +30,18 @@ Counting them by group was not enough: they do not drain, and would keep every o
 Restarting the group at its cursor would give up to 2 s of handled but uncommitted messages to the new code, so the result would
 depend on commit timing. Completed runs therefore commit first, and only a run outside the shared lane is abandoned.
 600 looping groups were repaired in 69, 140 and 286 ms. In 0.4.0 none was after 44 s.
+
+## Replacing failing code without the option
+
+A pending replacement took over only after the group's third failure. For 600 looping groups that is 30 minutes of timeouts, and
+the fault lane pauses between them.
+
+| Evidence that a group is failing | Result |
+|---|---|
+| Its own timeout | Not built: 10 minutes for 600 groups |
+| Its own preemption, and a failure of its code | 25 ms for each group. Used while the code works for other groups with a pending replacement. |
+| A failure of its code, and no progress for `timeoutMs` | Used otherwise |
+
+Both can misjudge a healthy group that shares its code and shard with looping ones: one with runs of over 25 ms, or the only
+healthy one among hundreds. The new code then handles its backlog. Failures in preemptive lanes are no evidence, because a pause of
+the process would then change which code handles the backlog of a group with occasional dead letters.

@@ -148,6 +148,10 @@ public sealed interface Command {
     @Tag(42)
     record SkipMessage(RunId run, String message, String stack) implements RunCommand {}
 
+    /** Gives the backlog of a failing group to its pending replacements. */
+    @Tag(130)
+    record AdvanceReplacements(RunId run) implements RunCommand {}
+
     /** Counts a failed attempt at the group's cursor, unless a replacement now precedes {@code handler}, which format 1 lacks. */
     @Tag(12)
     record FailRun(

@@ -66,6 +66,7 @@ final class CommitApplier {
         group.version++;
         switch (command) {
             case Command.Commit commit -> applyCommit(group, commit);
+            case Command.AdvanceReplacements _ -> groups.makeReplacementsDue(group);
             case Command.SkipMessage skip ->
                 GroupLifecycle.skipMessage(group, Failures.createError(group, skip.message(), skip.stack()));
             case Command.FailRun failure -> {

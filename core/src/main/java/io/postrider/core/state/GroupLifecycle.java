@@ -81,7 +81,7 @@ final class GroupLifecycle {
             group.setReplacements(ImmutableLists.append(
                     group.getReplacements(), new Group.Replacement(offset, definition, keepsBriefcase)));
         }
-        if (immediate && group.error == null && !group.getReplacements().isEmpty()) {
+        if (immediate && group.error == null) {
             makeReplacementsDue(group);
         } else if (group.error != null && !advanceReplacements(group)) {
             restartGroup(group);
@@ -96,7 +96,10 @@ final class GroupLifecycle {
     }
 
     /** Makes the pending replacements due. Completed runs of the old code still commit, so the cursor may pass their offset. */
-    private void makeReplacementsDue(Group group) {
+    void makeReplacementsDue(Group group) {
+        if (group.getReplacements().isEmpty()) {
+            return;
+        }
         if (group.briefcase == null) {
             advanceReplacements(group);
             return;

@@ -1,5 +1,11 @@
 package io.postrider.simulator.scenario;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -20,6 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** The cost and the reach of dead letters, and the repair of groups with new code. */
 class FaultyGroupTest {
+    private static final int LOOP_DURATION_MS = 1_000_000;
+
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(8 << 20));
     private final SimulatedCluster cluster = scenario.cluster;
     private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
@@ -106,6 +114,60 @@ class FaultyGroupTest {
         scenario.finishAndCheck();
         assertThat(repeatedRuns).isEmpty();
         assertThat(rig.getGroup("check").countRuns(Handler.REPLACE)).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource(GroupSpec.ErrorPolicy.class)
+    void replacementRepairsLoopingGroupsWithoutWaitingForEachTimeout(GroupSpec.ErrorPolicy policy) {
+        List<MailboxHistory> mailboxes = startLoopingGroups(100, policy, _ -> true);
+
+        cluster.await(scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
+        scenario.scheduler.runFor(4000);
+
+        assertThat(mailboxes).allSatisfy(mailbox -> assertThat(mailbox.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4));
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void healthyGroupsOfLoopingCodeHandleTheirBacklogBeforeTheReplacement() {
+        List<MailboxHistory> mailboxes = startLoopingGroups(100, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.endsWith("0"));
+        String oldCodeHash = mailboxes.getFirst().state.groups[0].definition.codeHash();
+        Set<String> repairedNames = new HashSet<>();
+        setMessageHandler("loop", run -> {
+            String name = run.getInvocation().mailbox();
+            if (!run.getInvocation().definition().codeHash().equals(oldCodeHash)) {
+                repairedNames.add(name);
+            } else if (!name.endsWith("0")) {
+                run.setDurationMs(LOOP_DURATION_MS);
+            }
+        });
+
+        cluster.await(scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
+        scenario.scheduler.runFor(5000);
+
+        assertThat(repairedNames).hasSize(90).noneMatch(name -> name.endsWith("0"));
+        scenario.finishAndCheck();
+    }
+
+    /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
+    private List<MailboxHistory> startLoopingGroups(int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {
+        List<MailboxHistory> mailboxes = IntStream.range(0, count)
+                .mapToObj(index -> scenario.createMailbox("loop/" + index, scenario.getMachine(0)))
+                .toList();
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 1", Handler.ALL_MASK, policy)));
+        List<SendStream> streams = IntStream.range(0, count).mapToObj(index -> scenario.openStream("loop/" + index)).toList();
+        String codeHash = mailboxes.getFirst().state.groups[0].definition.codeHash();
+        setMessageHandler("loop", run -> {
+            if (run.getInvocation().definition().codeHash().equals(codeHash) && isLooping.test(run.getInvocation().mailbox())) {
+                run.setDurationMs(LOOP_DURATION_MS);
+            }
+        });
+        for (int round = 0; round < 3; round++) {
+            streams.forEach(loopStream -> loopStream.sendMessage(0));
+        }
+        streams.forEach(scenario::waitUntilAnswered);
+        return mailboxes;
     }
 
     private MailboxDescription.Group describeGroup() {

@@ -44,6 +44,7 @@ public final class HandlerScheduler {
     private final OutboxDriver outboxes;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
+    private final ReplacementMonitor replacements;
 
     private final Prefetcher prefetcher = new Prefetcher();
     private final DeferredTask dispatch;
@@ -59,6 +60,7 @@ public final class HandlerScheduler {
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
+        replacements = new ReplacementMonitor(leadership, lanes, group -> leadership.propose(new Command.AdvanceReplacements(allocateRunId(group))));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
         commitTimer = new CommitTimer(leadership, group -> requestCommit(group, group.executedOffset));
     }
@@ -360,6 +362,7 @@ public final class HandlerScheduler {
             group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
         }
         lanePolicy.recordFailure(group, lane);
+        replacements.recordFailure(group, lane);
         rollBack(group);
     }
 

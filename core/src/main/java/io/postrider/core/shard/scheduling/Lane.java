@@ -138,6 +138,12 @@ final class Lane {
         return queues.stream().mapToInt(ArrayDeque::size).sum();
     }
 
+    /** Visits the running and the queued groups. Some may since have left this lane. */
+    void forEachGroup(Consumer<Group> visitor) {
+        taskGroups.forEach(visitor);
+        queues.forEach(queue -> queue.forEach(visitor));
+    }
+
     /** Submits no batch for {@code durationMs}. */
     void pause(long durationMs) {
         paused = true;

@@ -10,10 +10,10 @@ import io.postrider.core.shard.term.Leadership;
  */
 public final class LanePolicy {
     public static final int SHARED_LANE = 0;
+    static final int SUSPECT_LANE = 2;
     static final int LANE_COUNT = 6;
 
     private static final int SLOW_LANE = 1;
-    private static final int SUSPECT_LANE = 2;
     private static final int FIRST_LONG_RUN_LANE = 3;
     private static final int FAULT_LANE = 5;
     private static final int MIN_RUN_LIMIT = 2;
@@ -122,7 +122,8 @@ public final class LanePolicy {
         if (lane.index != SLOW_LANE || slowRuns.isMarked(codeHash)) {
             preemptions.addIncident(codeHash);
         }
-        if (lane.index == SUSPECT_LANE && isCrowded(lane)) {
+        // The repair of a group waits for the preemptions of those before it.
+        if (lane.index == SUSPECT_LANE && group.getReplacements().isEmpty() && isCrowded(lane)) {
             lane.pause(2 * lane.batch.runTimeMs);
         }
         boolean getsSecondTry =
