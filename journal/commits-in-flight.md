@@ -35,6 +35,9 @@ had one. Two of those made dead letters, probably because a failed run freed eno
 failure. Any refusal during a batch now postpones its failures. Six more runs had no halt and no dead letter, but one logged an
 `OutOfMemoryError` that the node survived. Java runs and encoders on several threads still allocate at once, without a reservation.
 
+A shard without a quorum kept its large result in the node's window, so the large results of all other shards waited until it resigned.
+After 250 ms a result now passes the earlier ones, if three copies of all of them fit in the heap.
+
 | Rejected without building it | Reason |
 |---|---|
 | End a task when its briefcase has grown | The size is known only after encoding. |

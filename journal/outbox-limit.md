@@ -1,11 +1,15 @@
-# A full outbox pauses its groups
+# A full outbox pauses the group that filled it
 
 The first design suspended a group at a hard outbox limit. A suspended group needs an operator, and an outbox also fills
 for harmless reasons: a partition of a minute, or a group that works through a large backlog faster than its sends are
 delivered. In an unattended campaign either would stop a healthy check for the night.
 
-The scheduler therefore gives the mailbox no tasks while its outbox and dead letters exceed the limit, and `status`
+The scheduler therefore gives a group no tasks while its effects in the outbox and its dead letters exceed the limit, and `status`
 reports it. Handling resumes by itself when the outbox drains.
+
+The limit first applied to the mailbox, so one group with an unread destination stopped the checks of all others. Dividing the
+limit among the groups would pause a group for what others sent, so each has the whole limit, and the node's quota bounds the sum.
+The sizes by group are computed when the total first exceeds the limit, and then maintained until the outbox is empty.
 
 Pausing can deadlock a cycle in which every backlog is also full. Outbox channels may fill twice the backlog limit, so
 outside senders are refused long before that. Only a cycle that multiplies its own messages reaches it, and it then stops

@@ -48,9 +48,22 @@ class LargeResultTest {
     }
 
     @Test
-    void largeResultWaitsUntilEarlierOnesHaveApplied() {
+    void largeResultPassesOneThatDoesNotApply() {
         long earlierBytes = BUDGET.getCommitWindowBytes() + 1;
-        assertThat(BUDGET.tryReserveLargeResult(earlierBytes)).isTrue();
+        assertThat(BUDGET.tryReserveLargeResult(earlierBytes, 0)).isTrue();
+        try {
+            assertThat(BUDGET.tryReserveLargeResult(LARGE_BYTES, 0)).isFalse();
+            System.gc();
+            assertThat(attachGroups(LARGE_BYTES)).hasExactlyElementsOfTypes(TaskResult.Committed.class);
+        } finally {
+            BUDGET.largeResults.addUsedBytes(-earlierBytes);
+        }
+    }
+
+    @Test
+    void largeResultWaitsForEarlierOnesIfTheHeapCannotCommitBoth() {
+        long earlierBytes = Runtime.getRuntime().maxMemory() / 3;
+        assertThat(BUDGET.tryReserveLargeResult(earlierBytes, 0)).isTrue();
         CompletableFuture<List<TaskResult>> results;
         try {
             assertThat(attachGroups(LARGE_BYTES / 2)).hasExactlyElementsOfTypes(TaskResult.Committed.class);

@@ -125,9 +125,12 @@ public final class HeapBudget {
         return getCommitWindowBytes() / 2;
     }
 
-    /** Adds {@code byteCount} to {@link #largeResults}, or returns false if earlier results must apply first. */
-    public synchronized boolean tryReserveLargeResult(long byteCount) {
-        if (largeResults.getUsedBytes() > getCommitWindowBytes()) {
+    /**
+     * Adds {@code byteCount} to {@link #largeResults}, or returns false if earlier results must apply first. They need not if
+     * the sum is at most {@code maxTotalBytes}.
+     */
+    public synchronized boolean tryReserveLargeResult(long byteCount, long maxTotalBytes) {
+        if (largeResults.getUsedBytes() > Math.max(getCommitWindowBytes(), maxTotalBytes - byteCount)) {
             return false;
         }
         largeResults.addUsedBytes(byteCount);

@@ -56,6 +56,10 @@ public final class Group extends GroupExecution {
         return definition.name();
     }
 
+    public long getOutboxBytes() {
+        return mailbox.outbox == null ? 0 : mailbox.outbox.getByteCount(getName());
+    }
+
     /** Returns the offset at which the attach, replace or detach handler is due, or {@link #NEVER}. */
     public long getStopOffset() {
         return stopOffset;

@@ -33,6 +33,9 @@ public abstract class GroupExecution {
     /** The number of failed attempts once all proposed commands have applied. */
     public int proposedFailureCount;
 
+    /** This group's part of {@link MailboxExecution#proposedEffectBytes}. */
+    public long proposedEffectBytes;
+
     /** The unapplied changes of a group that skips failing messages, by the version that each one changes. */
     @Nullable
     NavigableMap<Long, BriefcaseChange> proposedChanges;

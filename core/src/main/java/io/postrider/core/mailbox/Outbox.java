@@ -1,12 +1,13 @@
 package io.postrider.core.mailbox;
 
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import io.postrider.core.handler.Effect;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public final class Outbox {
     private long completedSendCount;
     private long completedControlCount;
     private @Nullable Route lastUsedRoute;
+
+    /** Exists from the first query until the outbox is empty, so that ordinary sends do not pay for it. Not replicated. */
+    private @Nullable Object2LongOpenHashMap<String> bytesByGroup;
 
     /** The stored form, without routes and entries. */
     public record Counters(
@@ -113,7 +117,7 @@ public final class Outbox {
 
     @Nullable
     Route restore(OutboxEntry entry) {
-        mailbox.outboxBytes += entry.getByteCount();
+        countBytes(entry, 1);
         if (!(entry.effect() instanceof Effect.Send send)) {
             controls.add(entry);
             return null;
@@ -140,7 +144,7 @@ public final class Outbox {
         OutboxEntry entry = route.entries.removeFirst();
         route.deliveredSequence++;
         completedSendCount++;
-        mailbox.outboxBytes -= entry.getByteCount();
+        countBytes(entry, -1);
         return entry;
     }
 
@@ -167,7 +171,7 @@ public final class Outbox {
         OutboxEntry entry = controls.removeFirst();
         completedControlCount++;
         controlTargetId = 0;
-        mailbox.outboxBytes -= entry.getByteCount();
+        countBytes(entry, -1);
         return entry;
     }
 
@@ -183,9 +187,29 @@ public final class Outbox {
         if (mailbox.outboxBytes == 0) {
             return false;
         }
-        Predicate<OutboxEntry> isEarlier = entry -> entry.causeOffset() < offset;
-        return controls.stream().anyMatch(isEarlier)
-                || routes.values().stream()
-                        .anyMatch(route -> route.entries.stream().anyMatch(isEarlier));
+        return streamEntries().anyMatch(entry -> entry.causeOffset() < offset);
+    }
+
+    /** Returns the size of the effects of the group named {@code group}. */
+    public long getByteCount(String group) {
+        if (bytesByGroup == null && mailbox.outboxBytes != 0) {
+            Object2LongOpenHashMap<String> sums = new Object2LongOpenHashMap<>();
+            streamEntries().forEach(entry -> sums.addTo(entry.group(), entry.getByteCount()));
+            bytesByGroup = sums;
+        }
+        return bytesByGroup == null ? 0 : bytesByGroup.getLong(group);
+    }
+
+    private Stream<OutboxEntry> streamEntries() {
+        return Stream.concat(controls.stream(), routes.values().stream().flatMap(route -> route.entries.stream()));
+    }
+
+    private void countBytes(OutboxEntry entry, int sign) {
+        long byteCount = sign * entry.getByteCount();
+        mailbox.outboxBytes += byteCount;
+        if (bytesByGroup != null) {
+            bytesByGroup.addTo(entry.group(), byteCount);
+            bytesByGroup = mailbox.outboxBytes == 0 ? null : bytesByGroup;
+        }
     }
 }

@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
 final class ResultAdmission {
     private static final long RETRY_DELAY_MS = 5;
 
+    /** After these, the earlier results may be those of a shard that cannot commit, so only a full heap justifies waiting. */
+    private static final int MAX_RETRY_COUNT = 50;
+
     private final TransportLoop loop;
     private Cancellable retry = Cancellable.NONE;
     private long reservedBytes;
@@ -24,9 +27,13 @@ final class ResultAdmission {
     }
 
     void answerRequest(LocalSocket socket, int byteCount) {
+        answerRequest(socket, byteCount, 0);
+    }
+
+    private void answerRequest(LocalSocket socket, int byteCount, int retryCount) {
         releaseReservation();
-        if (!HeapGuard.BUDGET.tryReserveLargeResult(byteCount)) {
-            retry = loop.schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> answerRequest(socket, byteCount));
+        if (!HeapGuard.BUDGET.tryReserveLargeResult(byteCount, retryCount < MAX_RETRY_COUNT ? 0 : HeapGuard.estimateResultSpace())) {
+            retry = loop.schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> answerRequest(socket, byteCount, retryCount + 1));
             return;
         }
         reservedBytes = byteCount;

@@ -41,7 +41,16 @@ public final class HeapGuard {
                 ? null
                 : "the changes and effects of this run have " + byteCount
                         + " bytes; the node's heap has space to commit "
-                        + Math.max(0, COLLECTION_THRESHOLD_BYTES - liveBytes) / RESULT_COPY_COUNT;
+                        + computeResultSpace(liveBytes);
+    }
+
+    /** Returns the size of the results that the heap could commit together, as of its last collection. */
+    public static long estimateResultSpace() {
+        return computeResultSpace(HeapMeter.readLastCollection().usedBytes());
+    }
+
+    private static long computeResultSpace(long usedBytes) {
+        return Math.max(0, COLLECTION_THRESHOLD_BYTES - usedBytes) / RESULT_COPY_COUNT;
     }
 
     /** Throws {@link LimitExceededException} unless two more copies of a large Java briefcase fit in the heap. */

@@ -61,6 +61,32 @@ class OutboxLimitsTest {
     }
 
     @Test
+    void fullOutboxPausesOnlyTheGroupThatFilledIt() {
+        MailboxHistory results = scenario.createMailbox("results", scenario.getMachine(2), "reader");
+        cluster.await(scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("flood", "version 1")));
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null && run.getInvocation().mailbox().equals("rig")) {
+                boolean isFlood = run.getInvocation().definition().name().equals("flood");
+                scenario.history.emitMessage(run, isFlood ? "alerts" : "results", isFlood ? 2 * LIMIT_BYTES : 20);
+            }
+        });
+        SendStream stream = scenario.openStream("rig");
+        for (int count = 1; count < 6; count++) {
+            scenario.scheduler.runFor(1000);
+            scenario.sendMessages(stream, 1);
+        }
+        scenario.scheduler.runFor(3000);
+
+        assertThat(results.events).hasSize(6);
+        assertThat(source.getGroup("flood").countRuns(Handler.MESSAGE)).isLessThan(4);
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons())
+                .anyMatch(reason -> reason.contains("paused: the outbox of group 'flood'"));
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("alerts"), HandlerRuntime.defineGroup("reader", "version 1")));
+        scenario.finishAndCheck();
+    }
+
+    @Test
     void statusNamesACycleThatMultipliesMessagesUntilAForcedDelete() {
         cluster.await(
                 scenario.operator.attachGroup(Selector.of("alerts"), HandlerRuntime.defineGroup("echo", "version 1")));

@@ -172,7 +172,7 @@ public final class OperationEvaluator {
         for (Group group : mailbox.groups) {
             if (!awaitCommit(group, targetOffset)) {
                 isHandled = false;
-                if (mailbox.getOutboxBytes() == 0 && isPaused(group)) {
+                if (isPaused(group) && group.getOutboxBytes() == 0) {
                     return Failures.describeDeadLetters(mailbox, "that pause group '" + group.getName() + "'");
                 }
             }

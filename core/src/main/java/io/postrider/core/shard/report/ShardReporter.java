@@ -1,5 +1,6 @@
 package io.postrider.core.shard.report;
 
+import java.util.Arrays;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.move.MoveDriver;
@@ -167,12 +168,13 @@ public final class ShardReporter {
                     "the backlog has " + mailbox.inbox.getEventCount() + " messages; the node's heap allows "
                             + maxBacklogCount));
         }
-        if (growth.hasPausedGroup(mailbox)) {
-            problems.addProblem(describePause(mailbox));
-        }
+        Arrays.stream(mailbox.groups)
+                .filter(growth::isPausedByAppliedState)
+                .findFirst()
+                .ifPresent(group -> problems.addProblem(describePause(mailbox, group)));
     }
 
-    private Problem describePause(Mailbox mailbox) {
+    private Problem describePause(Mailbox mailbox, Group group) {
         String refusingMailbox = mailbox.getRoutes().stream()
                 .filter(route -> route.sender instanceof RouteSender sender && sender.isRefused())
                 .max(Comparator.comparingInt(route -> route.entries.size()))
@@ -185,7 +187,7 @@ public final class ShardReporter {
                 Problem.Kind.BACKLOG_NEAR_LIMIT,
                 mailbox.name,
                 "",
-                "handlers are paused: " + growth.describePause(mailbox) + refusal,
+                "handlers are paused: " + growth.describePause(group) + refusal,
                 refusingMailbox);
     }
 }

@@ -336,7 +336,7 @@ public final class HandlerScheduler {
             leadership.propose(commit, byteCount, null);
         }
 
-        leadership.pendingCommits.addCommit(group.mailbox, byteCount, effects);
+        leadership.pendingCommits.addCommit(group, byteCount, effects);
         leadership.counters.commits++;
         if (!effects.isEmpty()) {
             leadership.counters.stages.startWait(

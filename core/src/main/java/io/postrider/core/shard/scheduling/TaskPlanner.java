@@ -64,7 +64,7 @@ final class TaskPlanner {
         long endOffset = Math.min(group.getStopOffset(), inbox.getPredictedOffset());
         boolean paused = growth.isPaused(group) && !mayBlockOutbox(group);
         if (paused) {
-            growth.recordPause(group.mailbox);
+            growth.recordPause(group);
         }
         for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
             if (store.isMessage(inbox.getReference(group.executedOffset))) {

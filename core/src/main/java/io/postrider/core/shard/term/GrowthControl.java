@@ -78,40 +78,38 @@ public final class GrowthControl {
     }
 
     /**
-     * A full outbox pauses all groups of its mailbox. Dead letters pause only the group that caused them. Unapplied effects
-     * count here, but not for {@link #hasPausedGroup}, because such a pause ends by itself.
+     * A group pauses for its own effects and dead letters only. Unapplied effects count here, but not for
+     * {@link #hasPausedGroup}, because such a pause ends by itself.
      */
     public boolean isPaused(Group group) {
-        long outboxBytes = group.mailbox.getOutboxBytes() + group.mailbox.proposedEffectBytes;
-        return exceedsOutboxLimit(outboxBytes) || exceedsDeadLetterLimit(group, outboxBytes);
+        return exceedsLimit(group, group.mailbox.getOutboxBytes() + group.mailbox.proposedEffectBytes)
+                && exceedsLimit(group, group.getOutboxBytes() + group.proposedEffectBytes);
     }
 
     public boolean isPausedByAppliedState(Group group) {
-        return isOutboxFull(group.mailbox) || hasTooManyDeadLetters(group);
+        // The total of the mailbox is cheaper to read, and usually decides.
+        return exceedsLimit(group, group.mailbox.getOutboxBytes()) && exceedsLimit(group, group.getOutboxBytes());
     }
 
     public boolean hasPausedGroup(Mailbox mailbox) {
-        return isOutboxFull(mailbox)
-                || (mailbox.diagnostics != null && Arrays.stream(mailbox.groups).anyMatch(this::hasTooManyDeadLetters));
+        return (exceedsOutboxLimit(mailbox.getOutboxBytes()) || mailbox.diagnostics != null)
+                && Arrays.stream(mailbox.groups).anyMatch(this::isPausedByAppliedState);
     }
 
-    /** Returns the reason for {@link #hasPausedGroup}. */
-    public String describePause(Mailbox mailbox) {
-        for (Group group : mailbox.groups) {
-            if (hasTooManyDeadLetters(group) && !isOutboxFull(mailbox)) {
-                return "the dead letters of group '" + group.getName()
-                        + (mailbox.getOutboxBytes() == 0 ? "' have " : "' and the outbox have ")
-                        + describeExcess(
-                                getDeadLetterBytes(group) + mailbox.getOutboxBytes(), budget.getMaxDeadLetterBytes());
-            }
-        }
-        return "the outbox has " + describeExcess(mailbox.getOutboxBytes(), budget.getMaxOutboxBytes());
+    /** Returns the reason for {@link #isPausedByAppliedState}. */
+    public String describePause(Group group) {
+        long outboxBytes = group.getOutboxBytes();
+        return exceedsOutboxLimit(outboxBytes)
+                ? "the outbox of group '" + group.getName() + "' has " + describeExcess(outboxBytes, budget.getMaxOutboxBytes())
+                : "the dead letters of group '" + group.getName()
+                        + (outboxBytes == 0 ? "' have " : "' and its outbox have ")
+                        + describeExcess(getDeadLetterBytes(group) + outboxBytes, budget.getMaxDeadLetterBytes());
     }
 
-    /** Schedules a paused mailbox again later, because its limit rises when the outboxes of other mailboxes drain. */
-    public void recordPause(Mailbox mailbox) {
-        if (mailbox.getOutboxBytes() <= maxOutboxBytes) {
-            pausedMailboxes.put(mailbox.id, mailbox);
+    /** Schedules a paused group again later, because its limit rises when the outboxes of other mailboxes drain. */
+    public void recordPause(Group group) {
+        if (group.getOutboxBytes() <= maxOutboxBytes) {
+            pausedMailboxes.put(group.mailbox.id, group.mailbox);
             pauseCheck.request();
         }
     }
@@ -170,19 +168,15 @@ public final class GrowthControl {
         }
     }
 
-    private boolean isOutboxFull(Mailbox mailbox) {
-        return exceedsOutboxLimit(mailbox.getOutboxBytes());
+    private boolean exceedsLimit(Group group, long outboxBytes) {
+        return exceedsOutboxLimit(outboxBytes) || exceedsDeadLetterLimit(group, outboxBytes);
     }
 
     private boolean exceedsOutboxLimit(long byteCount) {
         return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxOutboxBytes());
     }
 
-    private boolean hasTooManyDeadLetters(Group group) {
-        return exceedsDeadLetterLimit(group, group.mailbox.getOutboxBytes());
-    }
-
-    /** Once a group has dead letters, everything in the outbox may become one too. */
+    /** Once a group has dead letters, each of its effects in the outbox may become one too. */
     private boolean exceedsDeadLetterLimit(Group group, long outboxBytes) {
         long byteCount = getDeadLetterBytes(group);
         return byteCount > getLimitBytes(0) && byteCount + outboxBytes > getLimitBytes(budget.getMaxDeadLetterBytes());

@@ -2,7 +2,7 @@ package io.postrider.core.shard.term;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.heap.HeapBudget;
-import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.OutboxEntry;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -14,7 +14,7 @@ public final class PendingCommits {
     private final ArrayDeque<Charge> charges = new ArrayDeque<>();
     private long pendingBytes;
 
-    private record Charge(long entryCount, Mailbox mailbox, long byteCount, long effectBytes) {}
+    private record Charge(long entryCount, Group group, long byteCount, long effectBytes) {}
 
     PendingCommits(EntryBuffer entries, HeapBudget budget) {
         this.entries = entries;
@@ -27,12 +27,12 @@ public final class PendingCommits {
     }
 
     /** Records the command that was proposed last. {@code byteCount} includes its {@code effects}. */
-    public void addCommit(Mailbox mailbox, long byteCount, List<Effect> effects) {
+    public void addCommit(Group group, long byteCount, List<Effect> effects) {
         long effectBytes = 0;
         for (int index = 0; index < effects.size(); index++) {
             effectBytes += effects.get(index) instanceof Effect.Log ? 0 : OutboxEntry.measureEffect(effects.get(index));
         }
-        Charge charge = new Charge(entries.getStartedEntryCount(), mailbox, byteCount, effectBytes);
+        Charge charge = new Charge(entries.getStartedEntryCount(), group, byteCount, effectBytes);
         charges.add(charge);
         countCharge(charge, 1);
     }
@@ -51,7 +51,8 @@ public final class PendingCommits {
     private void countCharge(Charge charge, int sign) {
         pendingBytes += sign * charge.byteCount;
         if (charge.effectBytes != 0) {
-            charge.mailbox.proposedEffectBytes += sign * charge.effectBytes;
+            charge.group.proposedEffectBytes += sign * charge.effectBytes;
+            charge.group.mailbox.proposedEffectBytes += sign * charge.effectBytes;
         }
         if (charge.byteCount > budget.getLargeResultBytes()) {
             budget.largeResults.addUsedBytes(sign * charge.byteCount);
