@@ -94,6 +94,12 @@ public final class Group extends GroupExecution {
         return replacements.isEmpty() ? definition : replacements.getLast().definition();
     }
 
+    /** Returns the hash of the code that runs next, which is that of a replacement once it is due. */
+    public String getRunningCodeHash() {
+        boolean isReplacing = stopOffset <= proposedOffset && getStopHandler() == Handler.REPLACE;
+        return (isReplacing ? replacements.getFirst().definition() : definition).codeHash();
+    }
+
     public boolean isDetaching() {
         return detachOffset != NEVER;
     }

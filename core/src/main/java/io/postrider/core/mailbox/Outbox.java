@@ -1,13 +1,13 @@
 package io.postrider.core.mailbox;
 
-import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import io.postrider.core.handler.Effect;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -32,8 +32,10 @@ final class ResultAdmission {
 
     private void answerRequest(LocalSocket socket, int byteCount, int retryCount) {
         releaseReservation();
-        if (!HeapGuard.BUDGET.tryReserveLargeResult(byteCount, retryCount < MAX_RETRY_COUNT ? 0 : HeapGuard.estimateResultSpace())) {
-            retry = loop.schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> answerRequest(socket, byteCount, retryCount + 1));
+        if (!HeapGuard.BUDGET.tryReserveLargeResult(
+                byteCount, retryCount < MAX_RETRY_COUNT ? 0 : HeapGuard.estimateResultSpace())) {
+            retry = loop.schedule(
+                    RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> answerRequest(socket, byteCount, retryCount + 1));
             return;
         }
         reservedBytes = byteCount;

@@ -1,11 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -20,9 +14,15 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The cost and the reach of dead letters, and the repair of groups with new code. */
 class FaultyGroupTest {
@@ -121,16 +121,20 @@ class FaultyGroupTest {
     void replacementRepairsLoopingGroupsWithoutWaitingForEachTimeout(GroupSpec.ErrorPolicy policy) {
         List<MailboxHistory> mailboxes = startLoopingGroups(100, policy, _ -> true);
 
-        cluster.await(scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
-        scenario.scheduler.runFor(4000);
+        cluster.await(
+                scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
+        scenario.scheduler.runFor(3000);
 
-        assertThat(mailboxes).allSatisfy(mailbox -> assertThat(mailbox.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4));
+        assertThat(mailboxes)
+                .allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());
         scenario.finishAndCheck();
+        assertThat(mailboxes).allMatch(mailbox -> mailbox.getGroup("loop").countRuns(Handler.MESSAGE) == 4);
     }
 
     @Test
     void healthyGroupsOfLoopingCodeHandleTheirBacklogBeforeTheReplacement() {
-        List<MailboxHistory> mailboxes = startLoopingGroups(100, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.endsWith("0"));
+        List<MailboxHistory> mailboxes =
+                startLoopingGroups(100, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.endsWith("0"));
         String oldCodeHash = mailboxes.getFirst().state.groups[0].definition.codeHash();
         Set<String> repairedNames = new HashSet<>();
         setMessageHandler("loop", run -> {
@@ -142,7 +146,8 @@ class FaultyGroupTest {
             }
         });
 
-        cluster.await(scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
+        cluster.await(
+                scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
         scenario.scheduler.runFor(5000);
 
         assertThat(repairedNames).hasSize(90).noneMatch(name -> name.endsWith("0"));
@@ -150,16 +155,20 @@ class FaultyGroupTest {
     }
 
     /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
-    private List<MailboxHistory> startLoopingGroups(int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {
+    private List<MailboxHistory> startLoopingGroups(
+            int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {
         List<MailboxHistory> mailboxes = IntStream.range(0, count)
                 .mapToObj(index -> scenario.createMailbox("loop/" + index, scenario.getMachine(0)))
                 .toList();
         cluster.await(scenario.operator.attachGroup(
                 Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 1", Handler.ALL_MASK, policy)));
-        List<SendStream> streams = IntStream.range(0, count).mapToObj(index -> scenario.openStream("loop/" + index)).toList();
+        List<SendStream> streams = IntStream.range(0, count)
+                .mapToObj(index -> scenario.openStream("loop/" + index))
+                .toList();
         String codeHash = mailboxes.getFirst().state.groups[0].definition.codeHash();
         setMessageHandler("loop", run -> {
-            if (run.getInvocation().definition().codeHash().equals(codeHash) && isLooping.test(run.getInvocation().mailbox())) {
+            if (run.getInvocation().definition().codeHash().equals(codeHash)
+                    && isLooping.test(run.getInvocation().mailbox())) {
                 run.setDurationMs(LOOP_DURATION_MS);
             }
         });

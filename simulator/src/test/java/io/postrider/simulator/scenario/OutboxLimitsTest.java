@@ -63,9 +63,11 @@ class OutboxLimitsTest {
     @Test
     void fullOutboxPausesOnlyTheGroupThatFilledIt() {
         MailboxHistory results = scenario.createMailbox("results", scenario.getMachine(2), "reader");
-        cluster.await(scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("flood", "version 1")));
+        cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("flood", "version 1")));
         cluster.getHandlers().setBehavior(run -> {
-            if (run.getInvocation().message() != null && run.getInvocation().mailbox().equals("rig")) {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().mailbox().equals("rig")) {
                 boolean isFlood = run.getInvocation().definition().name().equals("flood");
                 scenario.history.emitMessage(run, isFlood ? "alerts" : "results", isFlood ? 2 * LIMIT_BYTES : 20);
             }

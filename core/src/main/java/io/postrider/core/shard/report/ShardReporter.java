@@ -1,6 +1,5 @@
 package io.postrider.core.shard.report;
 
-import java.util.Arrays;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.move.MoveDriver;
@@ -15,6 +14,7 @@ import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.rpc.Failure;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 

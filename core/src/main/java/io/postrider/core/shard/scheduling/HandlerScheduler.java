@@ -60,7 +60,8 @@ public final class HandlerScheduler {
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
-        replacements = new ReplacementMonitor(leadership, lanes, group -> leadership.propose(new Command.AdvanceReplacements(allocateRunId(group))));
+        replacements = new ReplacementMonitor(
+                leadership, lanes, group -> leadership.propose(new Command.AdvanceReplacements(allocateRunId(group))));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
         commitTimer = new CommitTimer(leadership, group -> requestCommit(group, group.executedOffset));
     }
@@ -202,6 +203,7 @@ public final class HandlerScheduler {
         }
         WorkBatch batch = lane.batch;
         lanePolicy.recordBatch(lane);
+        replacements.recordBatch(lane);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         long nowMs = leadership.clock.getNowMs();
         int resultIndex = 0;

@@ -82,7 +82,7 @@ public final class LanePolicy {
                 || (batch.runTimeMs < group.definition.timeoutMs() && batch.destructiveCodeHashes.isEmpty())) {
             return;
         }
-        timeouts.addIncident(group.definition.codeHash());
+        timeouts.addIncident(group.getRunningCodeHash());
         if (lane.index == FAULT_LANE && isCrowded(lane)) {
             lane.pause(
                     group.proposedFailureCount % Group.MAX_ATTEMPTS == 0
@@ -100,7 +100,7 @@ public final class LanePolicy {
         if (slowRuns.isEmpty() && preemptions.isEmpty() && timeouts.isEmpty()) {
             return laneIndex;
         }
-        String codeHash = group.definition.codeHash();
+        String codeHash = group.getRunningCodeHash();
         if ((timeouts.isMarked(codeHash) && !isPreemptive(laneIndex)) || lostWorkers.isMarked(codeHash)) {
             return FAULT_LANE;
         }
@@ -118,7 +118,7 @@ public final class LanePolicy {
 
     /** A first preemption may be an accident, and a long-run lane has to start a process, so the run gets a second try. */
     int selectLaneAfterPreemption(Group group, Lane lane) {
-        String codeHash = group.definition.codeHash();
+        String codeHash = group.getRunningCodeHash();
         if (lane.index != SLOW_LANE || slowRuns.isMarked(codeHash)) {
             preemptions.addIncident(codeHash);
         }

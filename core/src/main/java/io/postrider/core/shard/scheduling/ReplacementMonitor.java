@@ -26,7 +26,7 @@ final class ReplacementMonitor {
     private final DeferredTask check;
     private final Map<Group, Observation> observations = new LinkedHashMap<>();
 
-    private record Observation(String codeHash, long offset, long startMs) {}
+    private record Observation(String codeHash, long offset, long startMs, boolean hasFailed) {}
 
     ReplacementMonitor(Leadership leadership, Lane[] lanes, Consumer<Group> stallListener) {
         this.leadership = leadership;
@@ -39,7 +39,14 @@ final class ReplacementMonitor {
 
     void recordFailure(Group group, Lane lane) {
         if (!LanePolicy.isPreemptive(lane.index)) {
-            failures.addIncident(group.definition.codeHash());
+            failures.addIncident(group.getRunningCodeHash());
+            observations.computeIfPresent(
+                    group, (_, old) -> new Observation(old.codeHash, old.offset, old.startMs, true));
+        }
+    }
+
+    void recordBatch(Lane lane) {
+        if (lane.index >= LanePolicy.SUSPECT_LANE) {
             check.request();
         }
     }
@@ -53,7 +60,7 @@ final class ReplacementMonitor {
             lanes[index].forEachGroup(group -> {
                 if (isCandidate(group) && group.proposedVersion == group.version) {
                     observations.putIfAbsent(
-                            group, new Observation(group.definition.codeHash(), group.proposedOffset, nowMs));
+                            group, new Observation(group.definition.codeHash(), group.proposedOffset, nowMs, false));
                 }
             });
         }
@@ -69,14 +76,14 @@ final class ReplacementMonitor {
                         || group.getReplacements().getFirst().offset() > group.proposedOffset)
                 && group.laneIndex >= LanePolicy.SUSPECT_LANE
                 && group.hasObservedWork()
-                && failures.isMarked(group.definition.codeHash())
                 && !leadership.growth.isPaused(group);
     }
 
     /** Returns whether the group has advanced since {@code observation}. */
     private boolean recordProgress(Group group, Observation observation) {
         boolean hasAdvanced = group.proposedOffset != observation.offset;
-        if (hasAdvanced) {
+        // After a failure, it was a skip or the new code.
+        if (hasAdvanced && !observation.hasFailed) {
             progress.addIncident(observation.codeHash);
         }
         return hasAdvanced;
@@ -84,7 +91,8 @@ final class ReplacementMonitor {
 
     /** While the code works for some groups, each of the others must first be preempted itself. Returns whether it reported. */
     private boolean reportStall(Group group, Observation observation, long nowMs) {
-        boolean isStalled = nowMs - observation.startMs >= group.definition.timeoutMs()
+        boolean isStalled = failures.isMarked(observation.codeHash)
+                && nowMs - observation.startMs >= group.definition.timeoutMs()
                 && !(LanePolicy.isPreemptive(group.laneIndex) && progress.isMarked(observation.codeHash));
         if (isStalled) {
             stallListener.accept(group);

@@ -100,7 +100,8 @@ public final class GrowthControl {
     public String describePause(Group group) {
         long outboxBytes = group.getOutboxBytes();
         return exceedsOutboxLimit(outboxBytes)
-                ? "the outbox of group '" + group.getName() + "' has " + describeExcess(outboxBytes, budget.getMaxOutboxBytes())
+                ? "the outbox of group '" + group.getName() + "' has "
+                        + describeExcess(outboxBytes, budget.getMaxOutboxBytes())
                 : "the dead letters of group '" + group.getName()
                         + (outboxBytes == 0 ? "' have " : "' and its outbox have ")
                         + describeExcess(getDeadLetterBytes(group) + outboxBytes, budget.getMaxDeadLetterBytes());
