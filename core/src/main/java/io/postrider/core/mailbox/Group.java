@@ -259,7 +259,11 @@ public final class Group extends GroupExecution {
 
     /** Reads a field of each cache line. The result has no meaning. */
     long prefetchFields() {
-        return executedOffset + timerWakeMs + stopOffset + (error == null ? 0 : 1);
+        return executedOffset + stepEndOffset + slot + prefetchReplicatedFields();
+    }
+
+    long prefetchReplicatedFields() {
+        return failureCount + (briefcase == null ? 0 : 1);
     }
 
     void setTimers(List<Timer> value) {

@@ -71,6 +71,9 @@ public class Inbox {
     }
 
     long prefetchOldestReferences() {
+        if (firstOffset == nextOffset) {
+            return 0;
+        }
         long sum = 0;
         long lastOffset = Math.min(nextOffset, firstOffset + MAX_PREFETCHED_REFERENCES) - 1;
         for (long offset = firstOffset; offset < lastOffset; offset += REFERENCES_PER_CACHE_LINE) {
@@ -94,9 +97,9 @@ public class Inbox {
         predictedBytes += store.getLength(reference);
     }
 
-    /** Makes the first predicted message an event. */
-    void confirmPrediction() {
-        int length = store.getLength(getReference(nextOffset++));
+    /** Makes the first predicted message an event. Reading its {@code length} from the ring would be a cache miss. */
+    void confirmPrediction(int length) {
+        nextOffset++;
         byteCount += length;
         predictedBytes -= length;
         predictedCount--;

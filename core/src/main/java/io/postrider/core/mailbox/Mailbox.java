@@ -9,8 +9,8 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one mailbox. All but its {@link MailboxExecution} is replicated and travels with a move. */
-public final class Mailbox extends MailboxHotFields {
+/** The state of one mailbox. All but its {@link MailboxExecution} and {@link MailboxLeaderFields} is replicated and travels with a move. */
+public final class Mailbox extends MailboxLeaderFields {
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
     private static final int RECOVERY_CHANNEL_ID_GAP = 1 << 22;
@@ -18,9 +18,6 @@ public final class Mailbox extends MailboxHotFields {
 
     public final String name;
     public final RequestLog requests = new RequestLog();
-
-    /** The shard's clock at the last message, or 0 if this shard has accepted none. */
-    public long lastMessageClockMs;
 
     /** Increases with each move. */
     public long epoch = 1;

@@ -3,7 +3,7 @@ package io.postrider.core.mailbox;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a mailbox that is not replicated. Only the leader uses it, except for {@link #snapshotNumber}.
+ * The unreplicated fields of a mailbox that each message uses. Only the leader uses them, except for {@link #snapshotNumber}.
  *
  * <p>It is a superclass and not a separate object, which saves a cache miss for each message.
  */
@@ -26,25 +26,8 @@ public abstract class MailboxExecution extends Inbox {
     public int windowMessageCount;
     public boolean isAmongHottest;
 
-    /** Replaces {@link Mailbox#moveHold} once the leader has refused messages. */
-    public @Nullable TimerHold refusalHold;
-
-    // The last Silence that a message ended, and that message's offset. silenceMs is 0 if there is none. These are
-    // plain
-    // fields because an object for each would survive collections.
-    public int silenceMs;
-    public int silenceChannelId;
-    public long silenceSequence;
-    public long silenceOffset;
-    public long silenceEndMs;
-
     /** The last snapshot of this replica that needs nothing more from this mailbox. */
     public int snapshotNumber;
-
-    /** The bytes that are counted in the node's budget. */
-    public long chargedOutboxBytes;
-
-    public long chargedDeadLetterBytes;
 
     /** The bytes that unapplied commits will add to the outbox. */
     public long proposedEffectBytes;

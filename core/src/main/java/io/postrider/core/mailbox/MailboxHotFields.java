@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a mailbox that each message uses: its inbox, its most recently used channel and the scheduler's flags.
  *
- * <p>The JVM lays out a superclass's fields together and first, so these take two or three cache lines instead of the
+ * <p>The JVM lays out a superclass's fields together and first, so these take three or four cache lines instead of the
  * six of separate objects. See journal/apply-path.md.
  */
 public abstract class MailboxHotFields extends MailboxExecution {
@@ -29,6 +29,9 @@ public abstract class MailboxHotFields extends MailboxExecution {
 
     /** When the last message was accepted, or 0. */
     public long lastMessageAtMs;
+
+    /** The shard's clock at the last message, or 0 if this shard has accepted none. */
+    public long lastMessageClockMs;
 
     /** The size of the outbox's entries. */
     long outboxBytes;
@@ -91,8 +94,8 @@ public abstract class MailboxHotFields extends MailboxExecution {
     }
 
     /** Accepts the first predicted message, which must belong to the selected channel. */
-    public final void acceptPredictedMessage() {
-        confirmPrediction();
+    public final void acceptPredictedMessage(int bodyLength) {
+        confirmPrediction(getRecordOverheadBytes() + bodyLength);
         selectedPredictedCount--;
         selectedSequence++;
     }
@@ -168,7 +171,7 @@ public abstract class MailboxHotFields extends MailboxExecution {
 
     /** Reads a field of each cache line. The result has no meaning. */
     final long prefetchFields() {
-        return getFirstOffset() + (groups == NO_GROUPS ? 0 : 1) + (watched ? 1 : 0);
+        return getFirstOffset() + predictionBarrier + selectedSequence + (selectedChannel == null ? 0 : 1);
     }
 
     private void setSelectedChannel(@Nullable Channel channel) {

@@ -17,13 +17,21 @@ public final class Prefetcher {
     /** Keeps the compiler from removing the loads. */
     public long checksum;
 
-    public void prefetchForAppend(@Nullable Mailbox[] mailboxes, int count) {
+    public void prefetchMailboxes(@Nullable Mailbox[] mailboxes, int count) {
         long sum = 0;
-        for (int depth = 0; depth < 2; depth++) {
-            for (int index = 0; index < count; index++) {
-                Mailbox mailbox = mailboxes[index];
-                sum += mailbox == null ? 0 : readForAppend(mailbox, depth);
-            }
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            sum += mailbox == null ? 0 : mailbox.prefetchFields();
+        }
+        checksum += sum;
+    }
+
+    /** Loads the positions of the next references, for mailboxes that are already in the cache. */
+    public void prefetchRings(@Nullable Mailbox[] mailboxes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            sum += mailbox == null ? 0 : mailbox.getReference(mailbox.getPredictedOffset());
         }
         checksum += sum;
     }
@@ -39,11 +47,10 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    /** Loads the groups, their briefcases and the references of the oldest events. */
+    /** Loads the replicated fields of the groups, their briefcases and the references of the oldest events. */
     public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
-        prefetchGroups(mailboxes, 0, count);
         long sum = 0;
-        for (int depth = 0; depth < 2; depth++) {
+        for (int depth = 0; depth < 5; depth++) {
             for (int index = 0; index < count; index++) {
                 Mailbox mailbox = mailboxes[index];
                 sum += mailbox == null ? 0 : readBriefcases(mailbox, depth);
@@ -98,10 +105,6 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    private static long readForAppend(Mailbox mailbox, int depth) {
-        return depth == 0 ? mailbox.prefetchFields() : mailbox.inbox.getReference(mailbox.inbox.getNextOffset());
-    }
-
     private static long readGroups(Mailbox mailbox, int depth) {
         if (depth < 2) {
             return depth == 0 ? mailbox.prefetchFields() : mailbox.groups.length;
@@ -114,12 +117,18 @@ public final class Prefetcher {
     }
 
     private static long readBriefcases(Mailbox mailbox, int depth) {
-        long sum = depth == 0
-                ? mailbox.inbox.prefetchOldestReferences() + mailbox.epoch + mailbox.subscriptions.size()
-                : 0;
+        if (depth == 0) {
+            return mailbox.prefetchFields() + mailbox.epoch + mailbox.lastGroupId + (mailbox.outbox == null ? 0 : 1);
+        }
+        if (depth == 1) {
+            return mailbox.groups.length + mailbox.prefetchOldestReferences();
+        }
+        long sum = 0;
         for (Group group : mailbox.groups) {
-            if (group.briefcase != null) {
-                sum += depth == 0 ? group.briefcase.getByteCount() : group.briefcase.prefetch();
+            if (depth == 2) {
+                sum += group.prefetchReplicatedFields();
+            } else if (group.briefcase != null) {
+                sum += depth == 3 ? group.briefcase.getByteCount() : group.briefcase.prefetch();
             }
         }
         return sum;

@@ -68,7 +68,11 @@ final class AppendApplier {
                 runPositions[count++] = position;
             }
             state.findMailboxes(mailboxIds, count, mailboxes);
-            prefetcher.prefetchForAppend(mailboxes, count);
+            prefetcher.prefetchMailboxes(mailboxes, count);
+            // The leader has already stored the messages that it predicted.
+            if (prediction == null || state.listener == ShardListener.NONE) {
+                prefetcher.prefetchRings(mailboxes, count);
+            }
             for (int index = 0; index < count; index++) {
                 predictedOffset = firstOffsets == null ? NOT_PREDICTED : firstOffsets.readVarLong() - 1;
                 RunRefusal refusal =
@@ -170,7 +174,7 @@ final class AppendApplier {
                     return Reason.BACKLOG_FULL;
                 }
                 if (isPredicted && mailbox.inbox.hasPredictions()) {
-                    mailbox.acceptPredictedMessage();
+                    mailbox.acceptPredictedMessage(length);
                 } else {
                     mailbox.acceptMessage(timeMs, sequence, array, position, length);
                 }

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.postrider.core.mailbox.GroupExecution;
 import io.postrider.core.mailbox.MailboxExecution;
+import io.postrider.core.mailbox.MailboxLeaderFields;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,7 @@ class ArchitectureTest {
                         access -> access.getTarget()
                                 .resolveMember()
                                 .filter(field -> field.getOwner().isEquivalentTo(MailboxExecution.class)
+|| field.getOwner().isEquivalentTo(MailboxLeaderFields.class)
                                         || field.getOwner().isEquivalentTo(GroupExecution.class))
                                 .filter(field -> !field.getName().equals("snapshotNumber"))
                                 .isPresent()))

@@ -101,7 +101,11 @@ public final class TimerDriver {
      * restart a silence. With another effect, the timer may be the deadline of a request that leaves only now.
      */
     public long findStartMs(Group group, Handler handler, List<Effect> effects, long nowMs) {
-        if (nowMs - termStartMs > MAX_STALL_MS || handler != Handler.MESSAGE) {
+        // Reading the mailbox is a cache miss, so runs without timers return first.
+        if (effects.isEmpty()
+                || effects.getFirst() instanceof Effect.Send
+                || handler != Handler.MESSAGE
+                || nowMs - termStartMs > MAX_STALL_MS) {
             return nowMs;
         }
         boolean isRepeated = group.mailbox.lastMessageClockMs != 0
