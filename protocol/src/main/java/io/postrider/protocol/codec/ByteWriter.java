@@ -77,12 +77,14 @@ public final class ByteWriter {
     }
 
     public void writeVarLong(long value) {
+        int length = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7 + 1;
+        int position = reserve(length);
+        byte[] bytes = array;
         long remaining = value;
-        while ((remaining & ~0x7fL) != 0) {
-            writeByte((int) remaining | 0x80);
-            remaining >>>= 7;
+        for (; (remaining & ~0x7fL) != 0; remaining >>>= 7) {
+            bytes[position++] = (byte) (remaining | 0x80);
         }
-        writeByte((int) remaining);
+        bytes[position] = (byte) remaining;
     }
 
     /** Writes bytes without a length prefix. */

@@ -54,9 +54,13 @@ sealed class CodecFactory permits Format1CodecFactory {
         }
 
         @Override
+        @SuppressWarnings("ReferenceEquality") // Most empty lists are the same object.
         public boolean isDefault(Object value) {
             if (defaultValue == null) {
                 return false;
+            }
+            if (value == defaultValue) {
+                return true;
             }
             if (value instanceof byte[] bytes) {
                 return bytes.length == 0;
@@ -72,6 +76,8 @@ sealed class CodecFactory permits Format1CodecFactory {
             return defaultValue;
         }
     }
+
+    private record Member(int tag, Codec<Object> codec) {}
 
     final Codec<Object> createCodec(Class<?> type) {
         Codec<Object> scalar = SCALARS.get(MethodType.methodType(type).unwrap().returnType());
@@ -107,21 +113,21 @@ sealed class CodecFactory permits Format1CodecFactory {
 
     Codec<Object> createUnionCodec(Class<?> type) {
         Int2ObjectOpenHashMap<Codec<Object>> codecsByTag = new Int2ObjectOpenHashMap<>();
-        IdentityHashMap<Class<?>, Integer> tags = new IdentityHashMap<>();
+        IdentityHashMap<Class<?>, Member> members = new IdentityHashMap<>();
         for (Class<?> member : listMembers(type)) {
             Tag tag = member.getAnnotation(Tag.class);
             if (tag == null || codecsByTag.put(tag.value(), createCodec(member)) != null) {
                 throw new IllegalArgumentException(
                         member.getName() + " needs a @Tag that is unique in " + type.getName());
             }
-            tags.put(member, tag.value());
+            members.put(member, new Member(tag.value(), codecsByTag.get(tag.value())));
         }
         return new Codec<>() {
             @Override
             public void write(ByteWriter writer, Object value) {
-                int tag = Objects.requireNonNull(tags.get(value.getClass()));
-                writer.writeVarInt(tag);
-                codecsByTag.get(tag).write(writer, value);
+                Member member = Objects.requireNonNull(members.get(value.getClass()));
+                writer.writeVarInt(member.tag());
+                member.codec().write(writer, value);
             }
 
             @Override

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  * first use, because a process uses few of the record types.
  */
 final class RecordCodec implements Codec<Object> {
-    private static final ClassValue<Codec<Object>> GENERATED_CODECS = new ClassValue<>() {
+    private static final ClassValue<GeneratedCodec> GENERATED_CODECS = new ClassValue<>() {
         @Override
-        protected Codec<Object> computeValue(Class<?> type) {
+        protected GeneratedCodec computeValue(Class<?> type) {
             return RecordCodecGenerator.generateCodec(type);
         }
     };
@@ -17,7 +17,7 @@ final class RecordCodec implements Codec<Object> {
 
     private final Class<?> type;
     /** Immutable, so a data race is harmless. */
-    private @Nullable Codec<Object> generatedCodec;
+    private @Nullable GeneratedCodec generatedCodec;
 
     RecordCodec(Class<?> type) {
         this.type = type;
@@ -30,7 +30,7 @@ final class RecordCodec implements Codec<Object> {
 
     @Override
     public Object read(ByteReader reader) {
-        Codec<Object> codec = getGeneratedCodec();
+        GeneratedCodec codec = getGeneratedCodec();
         try {
             return codec.read(reader);
         } catch (MalformedDataException exception) {
@@ -46,8 +46,8 @@ final class RecordCodec implements Codec<Object> {
         return decode(EMPTY_MASK);
     }
 
-    private Codec<Object> getGeneratedCodec() {
-        Codec<Object> codec = generatedCodec;
+    private GeneratedCodec getGeneratedCodec() {
+        GeneratedCodec codec = generatedCodec;
         if (codec == null) {
             codec = GENERATED_CODECS.get(type);
             generatedCodec = codec;

@@ -1,12 +1,16 @@
 package io.postrider.protocol.codec;
 
+import static java.lang.constant.ConstantDescs.CD_MethodHandles;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
@@ -18,11 +22,13 @@ import java.util.Map;
 
 /**
  * Generates the class that calls {@link Components} for each component of a record. Unlike composed method handles, it
- * is cheap to create and fast before the optimizing compiler has run.
+ * is cheap to create and fast before the optimizing compiler has run. The components' codecs are constants, which that compiler
+ * can inline.
  */
 final class RecordCodecGenerator {
     private static final ClassDesc CODEC = describeClass(Codec.class);
     private static final ClassDesc COMPONENTS = describeClass(Components.class);
+    private static final ClassDesc SUPERCLASS = describeClass(GeneratedCodec.class);
     private static final ClassDesc WRITER = describeClass(ByteWriter.class);
     private static final ClassDesc READER = describeClass(ByteReader.class);
     private static final ClassDesc DOUBLE = describeClass(Double.class);
@@ -39,52 +45,46 @@ final class RecordCodecGenerator {
         components = type.getRecordComponents();
     }
 
-    @SuppressWarnings("unchecked")
-    static Codec<Object> generateCodec(Class<?> type) {
+    static GeneratedCodec generateCodec(Class<?> type) {
         Codec<?>[] codecs = Arrays.stream(type.getRecordComponents())
                 .map(component -> CodecFactory.CURRENT.createComponentCodec(component.getAnnotatedType()))
                 .toArray(Codec<?>[]::new);
         try {
-            return (Codec<Object>) MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                    .defineHiddenClass(
+            return (GeneratedCodec) MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                    .defineHiddenClassWithClassData(
                             new RecordCodecGenerator(type).buildClass(),
+                            codecs,
                             true,
                             MethodHandles.Lookup.ClassOption.NESTMATE)
                     .lookupClass()
-                    .getConstructor(Codec[].class)
-                    .newInstance((Object) codecs);
+                    .getConstructor().newInstance();
         } catch (ReflectiveOperationException exception) {
             throw new LinkageError("cannot generate the codec of " + type.getName(), exception);
         }
     }
 
     private byte[] buildClass() {
-        return ClassFile.of()
-                .build(
-                        codecType,
-                        builder -> builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
-                                .withInterfaceSymbols(CODEC)
-                                .withField("codecs", CODEC.arrayType(), ClassFile.ACC_PRIVATE | ClassFile.ACC_FINAL)
-                                .withMethodBody(
-                                        INIT_NAME,
-                                        MethodTypeDesc.of(CD_void, CODEC.arrayType()),
-                                        ClassFile.ACC_PUBLIC,
-                                        this::emitConstructor)
-                                .withMethodBody(
-                                        "write",
-                                        MethodTypeDesc.of(CD_void, WRITER, CD_Object),
-                                        ClassFile.ACC_PUBLIC,
-                                        this::emitWrite)
-                                .withMethodBody(
-                                        "read",
-                                        MethodTypeDesc.of(CD_Object, READER),
-                                        ClassFile.ACC_PUBLIC,
-                                        this::emitRead));
+        return ClassFile.of().build(codecType, this::emitClass);
     }
 
-    private void emitConstructor(CodeBuilder code) {
-        code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void);
-        code.aload(0).aload(1).putfield(codecType, "codecs", CODEC.arrayType()).return_();
+    private void emitClass(ClassBuilder builder) {
+        builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL).withSuperclass(SUPERCLASS);
+        for (RecordComponent component : components) {
+            builder.withField(component.getName(), CODEC, ClassFile.ACC_STATIC | ClassFile.ACC_FINAL);
+        }
+        builder.withMethodBody(CLASS_INIT_NAME, MTD_void, ClassFile.ACC_STATIC, this::emitInitializer)
+                .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, code -> code.aload(0).invokespecial(SUPERCLASS, INIT_NAME, MTD_void).return_())
+                .withMethodBody("write", MethodTypeDesc.of(CD_void, WRITER, CD_Object), ClassFile.ACC_PUBLIC, this::emitWrite)
+                .withMethodBody("read", MethodTypeDesc.of(CD_Object, READER), ClassFile.ACC_PUBLIC, this::emitRead);
+    }
+
+    private void emitInitializer(CodeBuilder code) {
+        code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup));
+        code.invokestatic(SUPERCLASS, "getCodecs", MethodTypeDesc.of(CODEC.arrayType(), CD_MethodHandles_Lookup));
+        for (int index = 0; index < components.length; index++) {
+            code.dup().loadConstant(index).aaload().putstatic(codecType, components[index].getName(), CODEC);
+        }
+        code.pop().return_();
     }
 
     /** The local variables are the writer (1), the record (2) and the mask's position (3). The mask is on the stack. */
@@ -144,10 +144,7 @@ final class RecordCodecGenerator {
     }
 
     private void emitCodec(CodeBuilder code, int index) {
-        code.aload(0)
-                .getfield(codecType, "codecs", CODEC.arrayType())
-                .loadConstant(index)
-                .aaload();
+        code.getstatic(codecType, components[index].getName(), CODEC);
     }
 
     private static ClassDesc describeClass(Class<?> type) {
