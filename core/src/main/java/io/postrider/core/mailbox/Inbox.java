@@ -218,12 +218,12 @@ public class Inbox {
     /** Returns a copy that shares the records, and that is readable for as long as the store stays pinned. */
     public Inbox createView() {
         Inbox view = new Inbox(store);
-        if (firstOffset < nextOffset) {
-            view.ring = ring.clone();
-            view.indexMask = indexMask;
-        }
+        view.ring = ring;
+        view.indexMask = indexMask;
         view.firstOffset = firstOffset;
         view.nextOffset = nextOffset;
+        // The ring of a busy mailbox is mostly unused after a commit.
+        view.resizeReferences(Integer.highestOneBit(Math.max(1, 2 * (int) getEventCount() - 1)));
         return view;
     }
 
@@ -293,8 +293,11 @@ public class Inbox {
 
     private void resizeReferences(int capacity) {
         long[] resized = new long[capacity];
-        for (long offset = firstOffset; offset < getPredictedOffset(); offset++) {
-            resized[(int) offset & (capacity - 1)] = getReference(offset);
+        for (long offset = firstOffset; offset < getPredictedOffset(); ) {
+            int index = (int) offset & (capacity - 1);
+            int count = (int) Math.min(getPredictedOffset() - offset, Math.min(capacity - index, ring.length - getIndex(offset)));
+            System.arraycopy(ring, getIndex(offset), resized, index, count);
+            offset += count;
         }
         ring = resized;
         indexMask = capacity - 1;

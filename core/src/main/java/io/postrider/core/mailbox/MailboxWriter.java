@@ -173,6 +173,9 @@ public final class MailboxWriter {
 
     private <T> void writeList(
             Collection<T> elements, ToLongFunction<T> sizeFunction, Function<List<T>, MailboxPart> partFactory) {
+        if (elements.isEmpty()) {
+            return;
+        }
         List<T> partElements = new ArrayList<>();
         long byteCount = 0;
         for (T element : elements) {

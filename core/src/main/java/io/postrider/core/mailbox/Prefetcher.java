@@ -135,10 +135,10 @@ public final class Prefetcher {
     }
 
     private static long readForSnapshot(Mailbox mailbox, int depth) {
-        return mailbox.channels.prefetchState(depth)
-                + (depth == 0
-                        ? mailbox.name.hashCode()
-                        : mailbox.name.length() + mailbox.requests.getEntries().size());
+        long sum = mailbox.channels.prefetchState(depth);
+        // Most mailboxes have few events, whose misses overlap only with those of other mailboxes.
+        sum += mailbox.prefetchRecord(mailbox.getFirstOffset() + depth);
+        return sum + (depth == 0 ? mailbox.name.hashCode() + mailbox.requests.getEntryCount() : mailbox.name.length());
     }
 
     private static long readForTask(Group group, int depth) {

@@ -5,6 +5,7 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLog {
     private static final int CLIENT_RETENTION_MINUTES = 15;
 
-    private final Map<Long, Entry> entries = new TreeMap<>();
+    /** Null while empty, which it is for most mailboxes. */
+    private @Nullable Map<Long, Entry> entries;
 
     /** The result is null while the operation is in progress. */
     public record Entry(RequestId requestId, @Nullable OperationResult result, int ageMinutes) {}
 
     /** Returns the entry of this request, or of a later one of its session. */
     public @Nullable Entry find(RequestId requestId) {
-        Entry entry = entries.get(requestId.sessionId());
+        Entry entry = entries == null ? null : entries.get(requestId.sessionId());
         return entry != null && entry.requestId().sequence() >= requestId.sequence() ? entry : null;
     }
 
@@ -44,16 +46,23 @@ public final class RequestLog {
     }
 
     void restore(Entry entry) {
+        if (entries == null) {
+ entries = new TreeMap<>();
+}
         entries.put(entry.requestId().sessionId(), entry);
     }
 
     Collection<Entry> getEntries() {
-        return entries.values();
+        return entries == null ? List.of() : entries.values();
+    }
+
+    int getEntryCount() {
+        return entries == null ? 0 : entries.size();
     }
 
     /** An outbox retries without a deadline, so its entries are kept for {@code outboxRetentionMinutes}. */
     void sweep(int outboxRetentionMinutes) {
-        if (entries.isEmpty()) {
+        if (entries == null) {
             return;
         }
         entries.replaceAll((_, entry) ->
@@ -61,5 +70,6 @@ public final class RequestLog {
         entries.values()
                 .removeIf(entry -> entry.ageMinutes() > CLIENT_RETENTION_MINUTES
                         && (entry.requestId().sessionId() > 0 || entry.ageMinutes() > outboxRetentionMinutes));
+        entries = entries.isEmpty() ? null : entries;
     }
 }

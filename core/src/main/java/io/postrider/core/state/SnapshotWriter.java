@@ -34,12 +34,14 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     private final ArrayDeque<ItemSource> captured = new ArrayDeque<>();
     private final MailboxWriter mailboxWriter;
     private final Prefetcher prefetcher = new Prefetcher();
+    private final ByteWriter chunk = new ByteWriter();
+    private final ByteWriter earlyItems = new ByteWriter();
     private int nextMailboxIndex;
     private @Nullable ByteWriter encodedItems;
 
     private interface ItemSource {
         /** Writes at least one item, and returns whether more remain. */
-        boolean writeNext(ByteWriter chunk);
+        boolean writeNext(ByteWriter target);
     }
 
     public SnapshotWriter(ShardState state, int chunkBytes) {
@@ -67,32 +69,32 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 state.recoveryCount));
         state.codes.listCodes().forEach(code -> addItem(new SnapshotItem.Code(code)));
         state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
-        state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null));
-        state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId()));
+        state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null, null));
+        state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId(), null));
     }
 
     @Override
     public @Nullable Slice readChunk() {
-        ByteWriter chunk = new ByteWriter(Math.min(
-                chunkBytes + chunkBytes / 8, 512 * (1 + Math.min(mailboxIds.length, 2 * MAX_SOURCES_PER_CHUNK))));
-        int sourceCount = 0;
-        while (chunk.getSize() < chunkBytes
-                && sourceCount < MAX_SOURCES_PER_CHUNK
-                && (!captured.isEmpty() || nextMailboxIndex < mailboxIds.length)) {
+        chunk.truncate(0);
+        for (int sourceCount = 0;
+                chunk.getSize() < chunkBytes
+                        && (sourceCount < MAX_SOURCES_PER_CHUNK || chunk.getSize() == 0)
+                        && (!captured.isEmpty() || nextMailboxIndex < mailboxIds.length); ) {
             if (captured.isEmpty()) {
                 if (nextMailboxIndex % Prefetcher.BATCH_SIZE == 0) {
                     prefetchMailboxes();
                 }
                 Mailbox mailbox = state.findMailbox(mailboxIds[nextMailboxIndex++]);
-                if (mailbox != null) {
-                    captureMailbox(mailbox);
+                if (mailbox != null && markCaptured(mailbox)) {
+                    capture(mailbox, null, null, chunk);
+                    sourceCount++;
                 }
             } else if (!captured.getFirst().writeNext(chunk)) {
                 captured.removeFirst();
                 sourceCount++;
             }
         }
-        return chunk.getSize() == 0 ? null : chunk.toSlice();
+        return chunk.getSize() == 0 ? null : Slice.of(chunk.toByteArray());
     }
 
     @Override
@@ -117,37 +119,53 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 uncaptured[uncapturedCount++] = mailbox;
             }
         }
-        prefetcher.prefetchForSnapshot(uncaptured, uncapturedCount);
+        if (uncapturedCount > 0) {
+            prefetcher.prefetchForSnapshot(uncaptured, uncapturedCount);
+        }
     }
 
     void captureMailbox(Mailbox mailbox) {
-        if (mailbox.snapshotNumber != state.snapshotNumber) {
-            mailbox.snapshotNumber = state.snapshotNumber;
-            capture(mailbox, null, null);
+        if (markCaptured(mailbox)) {
+            capture(mailbox, null, null, null);
         }
     }
 
+    /** Returns false if the snapshot already has the mailbox. */
+    private boolean markCaptured(Mailbox mailbox) {
+        boolean isNew = mailbox.snapshotNumber != state.snapshotNumber;
+        mailbox.snapshotNumber = state.snapshotNumber;
+        return isNew;
+    }
+
+    /** A small mailbox goes straight to {@code output}, if that is not null. Nothing may be queued in that case. */
     private void capture(
-            Mailbox mailbox, Reservation.@Nullable Header reservation, @Nullable Long departureReservationId) {
+            Mailbox mailbox,
+            Reservation.@Nullable Header reservation,
+            @Nullable Long departureReservationId,
+            @Nullable ByteWriter output) {
         // A small mailbox is encoded at once, so that the collector copies one array instead of dozens of objects.
-        long byteCount =
-                MailboxWriter.estimateBulkBytes(mailbox) - mailbox.inbox.getByteCount() + mailbox.getOutboxBytes();
-        ByteWriter encoded = byteCount < MAX_SMALL_MAILBOX_BYTES && mailbox.diagnostics == null
-                ? new ByteWriter(256 + (int) byteCount)
-                : null;
-        encodedItems = encoded;
+        Inbox inbox = mailbox.inbox;
+        long byteCount = MailboxWriter.estimateBulkBytes(mailbox) + mailbox.getOutboxBytes();
+        boolean isSmall = byteCount - inbox.getByteCount() < MAX_SMALL_MAILBOX_BYTES && mailbox.diagnostics == null;
+        boolean includesEvents = isSmall && byteCount < MAX_SMALL_MAILBOX_BYTES;
+        encodedItems = !isSmall ? null : output == null ? earlyItems : output;
         addItem(new SnapshotItem.Begin(mailbox.id, mailbox.name, reservation, departureReservationId));
         mailboxWriter.writeBulk(mailbox);
         mailboxWriter.writeRemainder(mailbox);
+        if (includesEvents && inbox.getByteCount() > 0) {
+            addItem(new SnapshotItem.Part(inbox.readEvents(inbox.getFirstOffset(), MAX_SMALL_MAILBOX_BYTES)));
+        }
         encodedItems = null;
-        if (encoded != null) {
-            captured.add(chunk -> {
-                chunk.writeRaw(encoded.getArray(), 0, encoded.getSize());
+        if (earlyItems.getSize() > 0) {
+            byte[] encoded = earlyItems.toByteArray();
+            earlyItems.truncate(0);
+            captured.add(target -> {
+                target.writeRaw(encoded, 0, encoded.length);
                 return false;
             });
         }
-        if (mailbox.inbox.getByteCount() > 0) {
-            captured.add(new EventSource(mailbox.inbox.createView()));
+        if (!includesEvents && inbox.getByteCount() > 0) {
+            captured.add(new EventSource(inbox.createView()));
         }
     }
 
@@ -156,8 +174,8 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
             SnapshotItem.CODEC.write(encodedItems, item);
             return;
         }
-        captured.add(chunk -> {
-            SnapshotItem.CODEC.write(chunk, item);
+        captured.add(target -> {
+            SnapshotItem.CODEC.write(target, item);
             return false;
         });
     }
@@ -172,9 +190,9 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
         }
 
         @Override
-        public boolean writeNext(ByteWriter chunk) {
-            MailboxPart.Events events = view.readEvents(offset, chunkBytes - chunk.getSize());
-            SnapshotItem.CODEC.write(chunk, new SnapshotItem.Part(events));
+        public boolean writeNext(ByteWriter target) {
+            MailboxPart.Events events = view.readEvents(offset, chunkBytes - target.getSize());
+            SnapshotItem.CODEC.write(target, new SnapshotItem.Part(events));
             offset = events.nextOffset();
             return offset < view.getNextOffset();
         }
