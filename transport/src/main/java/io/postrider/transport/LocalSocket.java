@@ -24,7 +24,8 @@ public final class LocalSocket {
     /** Lets most requests leave in one write. The system may grant less. */
     private static final int SEND_BUFFER_BYTES = 4 << 20;
 
-    private static final int CHUNK_BYTES = 1 << 20;
+    /** A larger buffer would make the pool allocate and clear new memory, and would leave the processor's cache. */
+    private static final int CHUNK_BYTES = 256 << 10;
 
     private final Channel channel = Epoll.isAvailable() ? new EpollDomainSocketChannel() : new NioDomainSocketChannel();
 
@@ -62,13 +63,18 @@ public final class LocalSocket {
         }
         ByteBuf chunk = Unpooled.EMPTY_BUFFER;
         for (Slice part : parts) {
-            if (part.length() > chunk.writableBytes()) {
-                channel.write(chunk, channel.voidPromise());
-                chunk = Sockets.ALLOCATOR.directBuffer(
-                        (int) Math.max(part.length(), Math.min(remainingBytes, CHUNK_BYTES)));
+            for (int position = 0; position < part.length(); ) {
+                if (!chunk.isWritable()) {
+                    if (chunk.isReadable()) {
+                        channel.writeAndFlush(chunk, channel.voidPromise());
+                    }
+                    chunk = Sockets.ALLOCATOR.directBuffer((int) Math.min(remainingBytes, CHUNK_BYTES));
+                }
+                int length = Math.min(part.length() - position, chunk.writableBytes());
+                chunk.writeBytes(part.array(), part.offset() + position, length);
+                position += length;
+                remainingBytes -= length;
             }
-            chunk.writeBytes(part.array(), part.offset(), part.length());
-            remainingBytes -= part.length();
         }
         channel.writeAndFlush(chunk, channel.voidPromise());
     }
