@@ -263,7 +263,7 @@ public final class Group extends GroupExecution {
     }
 
     long prefetchReplicatedFields() {
-        return failureCount + (briefcase == null ? 0 : 1);
+        return failureCount + (briefcase == null ? 0L : 1L);
     }
 
     void setTimers(List<Timer> value) {

@@ -295,7 +295,8 @@ public class Inbox {
         long[] resized = new long[capacity];
         for (long offset = firstOffset; offset < getPredictedOffset(); ) {
             int index = (int) offset & (capacity - 1);
-            int count = (int) Math.min(getPredictedOffset() - offset, Math.min(capacity - index, ring.length - getIndex(offset)));
+            int count = (int)
+                    Math.min(getPredictedOffset() - offset, Math.min(capacity - index, ring.length - getIndex(offset)));
             System.arraycopy(ring, getIndex(offset), resized, index, count);
             offset += count;
         }

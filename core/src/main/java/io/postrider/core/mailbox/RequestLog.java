@@ -47,8 +47,8 @@ public final class RequestLog {
 
     void restore(Entry entry) {
         if (entries == null) {
- entries = new TreeMap<>();
-}
+            entries = new TreeMap<>();
+        }
         entries.put(entry.requestId().sessionId(), entry);
     }
 

@@ -69,8 +69,12 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 state.recoveryCount));
         state.codes.listCodes().forEach(code -> addItem(new SnapshotItem.Code(code)));
         state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
-        state.reservations.values().forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null, null));
-        state.departures.values().forEach(departure -> capture(departure.mailbox(), null, departure.reservationId(), null));
+        state.reservations
+                .values()
+                .forEach(reservation -> capture(reservation.mailbox(), reservation.header(), null, null));
+        state.departures
+                .values()
+                .forEach(departure -> capture(departure.mailbox(), null, departure.reservationId(), null));
     }
 
     @Override

@@ -3,10 +3,10 @@ package io.postrider.protocol.codec;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -57,7 +57,8 @@ final class RecordCodecGenerator {
                             true,
                             MethodHandles.Lookup.ClassOption.NESTMATE)
                     .lookupClass()
-                    .getConstructor().newInstance();
+                    .getConstructor()
+                    .newInstance();
         } catch (ReflectiveOperationException exception) {
             throw new LinkageError("cannot generate the codec of " + type.getName(), exception);
         }
@@ -73,8 +74,15 @@ final class RecordCodecGenerator {
             builder.withField(component.getName(), CODEC, ClassFile.ACC_STATIC | ClassFile.ACC_FINAL);
         }
         builder.withMethodBody(CLASS_INIT_NAME, MTD_void, ClassFile.ACC_STATIC, this::emitInitializer)
-                .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, code -> code.aload(0).invokespecial(SUPERCLASS, INIT_NAME, MTD_void).return_())
-                .withMethodBody("write", MethodTypeDesc.of(CD_void, WRITER, CD_Object), ClassFile.ACC_PUBLIC, this::emitWrite)
+                .withMethodBody(
+                        INIT_NAME,
+                        MTD_void,
+                        ClassFile.ACC_PUBLIC,
+                        code -> code.aload(0)
+                                .invokespecial(SUPERCLASS, INIT_NAME, MTD_void)
+                                .return_())
+                .withMethodBody(
+                        "write", MethodTypeDesc.of(CD_void, WRITER, CD_Object), ClassFile.ACC_PUBLIC, this::emitWrite)
                 .withMethodBody("read", MethodTypeDesc.of(CD_Object, READER), ClassFile.ACC_PUBLIC, this::emitRead);
     }
 

@@ -59,7 +59,7 @@ class ArchitectureTest {
                         access -> access.getTarget()
                                 .resolveMember()
                                 .filter(field -> field.getOwner().isEquivalentTo(MailboxExecution.class)
-|| field.getOwner().isEquivalentTo(MailboxLeaderFields.class)
+                                        || field.getOwner().isEquivalentTo(MailboxLeaderFields.class)
                                         || field.getOwner().isEquivalentTo(GroupExecution.class))
                                 .filter(field -> !field.getName().equals("snapshotNumber"))
                                 .isPresent()))
