@@ -27,6 +27,9 @@ The rejected ones were not built.
 | A silence that ends while timers wait | Tick ahead of the message | Built first, and removed in e17251e. It is safe only for a mailbox's only sender. |
 | | Event time: timers count from the send time of their message | Rejected, see below. |
 | | Refuse the message until the regular tick | Chosen. Only a message after a pause as long as the mailbox's shortest timeout is refused, so one dead client does not stop a hub. |
+| Which timers such a message waits for | All that are overdue | Built first. Waiting timers stopped all senders with pauses; see the measurements. |
+| | None, but the message is stored and handled later | Rejected: it needs a second replicated queue, and outputs would wait as long. |
+| | Those that its sender set, in a mailbox whose messages reset timers | Chosen. During a hold, those of all senders count, so a fault of the cluster changes no verdict. |
 | The end of that silence | The age of a batch | Rejected: a frame can wait in a socket or be repeated, and then looks newer than it is. |
 | | The sender extrapolates the leader's clock from a response | Chosen. The bound can only be too early, which causes no false alarm. |
 
@@ -67,6 +70,11 @@ A period above the commit age still costs one commit per expiration.
   paused during each repeated query, and retransmissions multiplied the queries. Slow entries also prolonged each hold: in the simulator, a timer was 82 s late at a latency of 1.5 s, and is now under 13 s late. All three are changed, but those runs were not repeated.
 - A gateway searched for a leader only after a poll's hold, just when Python gave up on that poll. The client then looked dead.
 - The gap between two sends is not always a silence: a synchronous sender has one in every outage. `StallDetector` excludes it.
+
+- Each refused message restarts the round of queries, and the next tick passes only that message. With a timer per message and 20 senders per mailbox,
+  a 2 s hold grew to a p99 of 10.4 s (shape 544372772 at 6,000 messages/s; 0.1 s without timers).
+- Slow flushes in the black-box check were blamed on CPU pressure. They waited for a killed client's timeout: their p99 was 1.5 to 7.8 s, and 0.15 s at a mailbox without timers.
+- Two successive timers of one sender seemed to show that timers are not watchdogs, but senders that take turns never have those.
 
 ## Limits
 

@@ -14,9 +14,10 @@ final class CommittedTimers {
         long repeatMs;
         long generation;
         boolean queued;
+        int senderMask;
 
         Timer toTimer(String name) {
-            return new Timer(name, dueMs, repeatMs, generation, queued);
+            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask);
         }
     }
 
@@ -39,6 +40,7 @@ final class CommittedTimers {
         entry.repeatMs = timer.repeatMs();
         entry.generation = timer.generation();
         entry.queued = timer.queued();
+        entry.senderMask = timer.senderMask();
     }
 
     void removeTimer(String name) {

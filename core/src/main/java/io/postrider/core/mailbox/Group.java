@@ -202,38 +202,53 @@ public final class Group extends GroupExecution {
 
     /** Discards the timer changes that have not applied. */
     public void resetLiveTimers() {
+        timerTaskCount = 0;
         lastTimerEffect = null;
         List<Timer> committed = getTimers();
         liveTimers = committed.isEmpty() ? null : new LiveTimers(committed);
     }
 
-    /** Applies the effect of a run that ended at {@code nowMs} on the shard's clock. */
-    public void setLiveTimer(Effect.SetTimer effect, long nowMs) {
-        applyTimerEffect(getLiveTimers(), effect, nowMs);
+    /** Discards the timer changes that no proposed commit has. */
+    public void rollBackLiveTimers() {
+        getLiveTimers().rollBack();
+        lastTimerEffect = null;
+        timerTaskCount = 0;
+    }
+
+    /** Applies the effect of a run that ended at {@code nowMs} on the shard's clock, and returns whether it is a reset. */
+    public boolean setLiveTimer(Effect.SetTimer effect, long nowMs, int senderMask) {
+        LiveTimers target = getLiveTimers();
+        boolean hasSameName = lastTimerEffect != null && lastTimerEffect.name().equals(effect.name());
+        lastTimerSenderMask = senderMask;
+        boolean isReset = applyTimerEffect(target, effect, nowMs) || hasSameName;
         // Storing even the same reference would make the collector scan this object.
         if (lastTimerEffect != effect) {
             lastTimerEffect = effect;
         }
-        isTimerEffectRepeatable = true;
+        // A first reset must pass through this method, which reports it.
+        isTimerEffectRepeatable = isReset;
         repeatedTimerEffectMs = 0;
+        return isReset;
     }
 
     /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
-    public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs) {
+    public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs, int senderMask) {
         boolean isRepeated = isTimerEffectRepeatable
                 && effects.size() == 1
                 && effects.getFirst().equals(lastTimerEffect);
         if (isRepeated) {
             repeatedTimerEffectMs = nowMs;
+            lastTimerSenderMask = senderMask;
         }
         return isRepeated;
     }
 
-    private void applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
-        target.setTimer(
+    private boolean applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
+        return target.setTimer(
                 effect.name(),
                 nowMs + mailbox.clockOffsetMs + effect.delayMs(),
-                effect.repeat() ? effect.delayMs() : 0);
+                effect.repeat() ? effect.delayMs() : 0,
+                lastTimerSenderMask);
     }
 
     public List<Timer> getTimers() {

@@ -46,11 +46,18 @@ public abstract class GroupExecution {
 
     Effect.@Nullable SetTimer lastTimerEffect;
 
+    /** The {@link SenderMask} of the runs that last had that effect. */
+    int lastTimerSenderMask;
+
     /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
     boolean isTimerEffectRepeatable;
 
     /** When a run last repeated that effect, on the shard's clock, or 0. */
     long repeatedTimerEffectMs;
+
+    /** The message tasks that have set timers since the last rollback, while the mailbox's {@link TimerUsage} is unknown. */
+    public int timerTaskCount;
+
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
@@ -93,6 +100,7 @@ public abstract class GroupExecution {
         awaitsHeapSpace = false;
         liveTimers = null;
         lastTimerEffect = null;
+        timerTaskCount = 0;
         proposedChanges = null;
         departureOffset = Long.MAX_VALUE;
         timerWakeMs = Long.MAX_VALUE;

@@ -38,12 +38,14 @@ public final class LiveTimers {
         boolean isSet;
         long dueMs;
         long repeatMs;
+        int senderMask;
         boolean isChanged;
 
         // The state at the last proposed commit, while isChanged.
         boolean wasSet;
         long previousDueMs;
         long previousRepeatMs;
+        int previousSenderMask;
 
         Entry(String name, long dueMs) {
             this.name = name;
@@ -58,13 +60,13 @@ public final class LiveTimers {
 
     public LiveTimers(Collection<Timer> committed) {
         for (Timer timer : committed) {
-            updateEntry(getOrCreateEntry(timer.name()), true, timer.dueMs(), timer.repeatMs());
+            updateEntry(getOrCreateEntry(timer.name()), true, timer.dueMs(), timer.repeatMs(), timer.senderMask());
         }
     }
 
     public List<Timer> listNextTimers(int maxCount) {
         return listNextEntries(Long.MAX_VALUE, maxCount).stream()
-                .map(entry -> new Timer(entry.name, entry.dueMs, entry.repeatMs, 0, false))
+                .map(entry -> new Timer(entry.name, entry.dueMs, entry.repeatMs, 0, false, entry.senderMask))
                 .toList();
     }
 
@@ -87,6 +89,23 @@ public final class LiveTimers {
             }
         }
         return dueMs;
+    }
+
+    /** Returns the earliest due time from {@code fromMs} and below {@code toMs} that messages of {@code senderMask} have set, or {@link Long#MAX_VALUE}. */
+    public long findSenderDueMs(long fromMs, long toMs, int senderMask) {
+        long dueMs = toMs;
+        for (Entry entry : setEntries.tailSet(new Entry("", fromMs))) {
+            if (entry.dueMs >= toMs || SenderMask.containsSenders(entry.senderMask, senderMask)) {
+                dueMs = Math.min(dueMs, entry.dueMs);
+                break;
+            }
+        }
+        for (Entry entry : unsortedEntries) {
+            if (entry.isSet && entry.dueMs >= fromMs && SenderMask.containsSenders(entry.senderMask, senderMask)) {
+                dueMs = Math.min(dueMs, entry.dueMs);
+            }
+        }
+        return dueMs < toMs ? dueMs : Long.MAX_VALUE;
     }
 
     /** Returns the names of the first {@code maxCount} timers that are due before {@code tickMs}. */
@@ -122,7 +141,12 @@ public final class LiveTimers {
         Entry entry = beginChange(name);
         long lateMs = expirationTimeMs - entry.dueMs;
         long phaseMs = entry.repeatMs == 0 || lateMs > MAX_PHASE_ERROR_MS ? 0 : lateMs % entry.repeatMs;
-        updateEntry(entry, entry.repeatMs > 0, expirationTimeMs - phaseMs + entry.repeatMs, entry.repeatMs);
+        updateEntry(
+                entry,
+                entry.repeatMs > 0,
+                expirationTimeMs - phaseMs + entry.repeatMs,
+                entry.repeatMs,
+                entry.senderMask);
     }
 
     /** Returns whether a timer has yet to expire at the tick that the group has reached. */
@@ -130,13 +154,17 @@ public final class LiveTimers {
         return findDueMs(Long.MIN_VALUE) < reachedTickMs;
     }
 
-    public void setTimer(String name, long dueMs, long repeatMs) {
-        updateEntry(beginChange(name), true, dueMs, repeatMs);
+    /** Returns whether the timer was already set. */
+    public boolean setTimer(String name, long dueMs, long repeatMs, int senderMask) {
+        Entry entry = beginChange(name);
+        boolean wasSet = entry.isSet;
+        updateEntry(entry, true, dueMs, repeatMs, senderMask);
+        return wasSet;
     }
 
     public void cancelTimer(String name) {
         if (findEntry(name) != null) {
-            updateEntry(beginChange(name), false, 0, 0);
+            updateEntry(beginChange(name), false, 0, 0, SenderMask.EMPTY);
         }
     }
 
@@ -145,14 +173,15 @@ public final class LiveTimers {
         List<TimerChange> changes = new ArrayList<>(changedEntries.size() + 1);
         finishChanges(entry -> {
             if (entry.isSet || entry.wasSet) {
-                changes.add(new TimerChange(entry.name, entry.isSet, entry.dueMs, entry.repeatMs));
+                changes.add(new TimerChange(entry.name, entry.isSet, entry.dueMs, entry.repeatMs, entry.senderMask));
             }
         });
         return changes;
     }
 
     public void rollBack() {
-        finishChanges(entry -> updateEntry(entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs));
+        finishChanges(entry -> updateEntry(
+                entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs, entry.previousSenderMask));
     }
 
     private Entry getOrCreateEntry(String name) {
@@ -186,6 +215,7 @@ public final class LiveTimers {
             entry.wasSet = entry.isSet;
             entry.previousDueMs = entry.dueMs;
             entry.previousRepeatMs = entry.repeatMs;
+            entry.previousSenderMask = entry.senderMask;
             if (!entry.isUnsorted) {
                 changedEntries.add(entry);
             }
@@ -194,7 +224,7 @@ public final class LiveTimers {
         return entry;
     }
 
-    private void updateEntry(Entry entry, boolean isSet, long dueMs, long repeatMs) {
+    private void updateEntry(Entry entry, boolean isSet, long dueMs, long repeatMs, int senderMask) {
 
         if (entry.isSet && !entry.isUnsorted) {
             setEntries.remove(entry);
@@ -202,6 +232,7 @@ public final class LiveTimers {
         entry.isSet = isSet;
         entry.dueMs = dueMs;
         entry.repeatMs = repeatMs;
+        entry.senderMask = senderMask;
         if (isSet && !entry.isUnsorted) {
             setEntries.add(entry);
         }

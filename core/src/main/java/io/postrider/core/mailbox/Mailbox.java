@@ -49,6 +49,8 @@ public final class Mailbox extends MailboxLeaderFields {
     /** The shortest delay of a single expiration that a message handler has requested, or 0 if none has. */
     public long shortestTimeoutMs;
 
+    public TimerUsage timerUsage = TimerUsage.UNKNOWN;
+
     public @Nullable String controller;
     /** The {@link SpecHash} of the creation, or 0 until a mailbox of format 1 is migrated. */
     public long specHash;
@@ -62,6 +64,11 @@ public final class Mailbox extends MailboxLeaderFields {
     public Mailbox(long id, String name, MessageStore store) {
         super(id, store);
         this.name = name;
+    }
+
+    /** A {@code timeoutMs} of 0 stands for none. */
+    public boolean isShorterTimeout(long timeoutMs) {
+        return timeoutMs != 0 && (shortestTimeoutMs == 0 || timeoutMs < shortestTimeoutMs);
     }
 
     public @Nullable Group findGroup(int groupId) {

@@ -73,6 +73,7 @@ public final class MailboxAssembler {
         mailbox.clockOffsetMs = header.clockOffsetMs();
         mailbox.moveHold = header.moveHold();
         mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
+        mailbox.timerUsage = header.timerUsage();
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();

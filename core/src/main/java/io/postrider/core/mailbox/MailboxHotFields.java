@@ -67,6 +67,11 @@ public abstract class MailboxHotFields extends MailboxExecution {
         return Objects.requireNonNull(selectedChannel).sender.identity();
     }
 
+    /** Returns the {@link SenderMask} of the selected channel. */
+    public final int hashSelectedSender() {
+        return SenderMask.hashName(selectedSenderName, 0, selectedSenderName.length);
+    }
+
     /** {@code device} is the name of a device's token, or empty for other roles. */
     public final boolean mayUseSelectedChannel(String device) {
         return device.isEmpty() || device.equals(selectedOwner);

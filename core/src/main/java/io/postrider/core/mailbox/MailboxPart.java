@@ -45,7 +45,8 @@ public sealed interface MailboxPart {
             @Nullable ReleasedMessages released,
             long lastMessageAtMs,
             long missedMessageCount,
-            long lastMessageClockMs)
+            long lastMessageClockMs,
+            TimerUsage timerUsage)
             implements MailboxPart {}
 
     @Tag(2)

@@ -129,7 +129,8 @@ public final class MailboxWriter {
                 mailbox.released.equals(ReleasedMessages.NONE) ? null : mailbox.released,
                 mailbox.lastMessageAtMs,
                 mailbox.missedMessageCount,
-                mailbox.lastMessageClockMs));
+                mailbox.lastMessageClockMs,
+                mailbox.timerUsage));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

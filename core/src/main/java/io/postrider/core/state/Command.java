@@ -4,6 +4,7 @@ import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
@@ -227,9 +228,9 @@ public sealed interface Command {
     @Tag(91)
     record RegisterClient(DataRequest.Registration registration, String device) implements Command {}
 
-    /** Lowers the mailbox's shortest timeout to {@code timeoutMs}. */
+    /** Lowers the mailbox's shortest timeout to {@code timeoutMs} unless that is 0, and advances its {@link TimerUsage}. */
     @Tag(92)
-    record RecordTimeout(long mailboxId, long timeoutMs) implements Command {}
+    record RecordTimeout(long mailboxId, long timeoutMs, TimerUsage usage) implements Command {}
 
     /** Frees the acknowledged messages that a mailbox keeps for its first group. */
     @Tag(90)

@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.protocol.model.Handler;
@@ -32,14 +33,20 @@ final class TimerApplier {
 
     static void recordTimeout(ShardState state, Command.RecordTimeout command) {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
-        if (mailbox != null && (mailbox.shortestTimeoutMs == 0 || command.timeoutMs() < mailbox.shortestTimeoutMs)) {
+        if (mailbox == null) {
+            return;
+        }
+        if (mailbox.isShorterTimeout(command.timeoutMs())) {
             mailbox.shortestTimeoutMs = command.timeoutMs();
+        }
+        if (command.usage().compareTo(mailbox.timerUsage) > 0) {
+            mailbox.timerUsage = command.usage();
         }
     }
 
     static void applyChange(Group group, TimerChange change) {
         if (change.isSet()) {
-            group.putTimer(new Timer(change.name(), change.dueMs(), change.repeatMs(), 0, false));
+            group.putTimer(new Timer(change.name(), change.dueMs(), change.repeatMs(), 0, false, change.senderMask()));
         } else {
             group.removeTimer(change.name());
         }
@@ -55,12 +62,14 @@ final class TimerApplier {
         }
         Timer timer = Collections.min(group.getTimers(), DUE_ORDER);
         long dueMs = state.clockMs + group.mailbox.clockOffsetMs + timer.repeatMs();
-        applyChange(group, new TimerChange(timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs()));
+        applyChange(
+                group,
+                new TimerChange(timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs(), timer.senderMask()));
         return timer.name();
     }
 
     static void setFormat1Timer(Group group, String name, long dueMs, long repeatMs) {
-        group.putTimer(new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false));
+        group.putTimer(new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false, SenderMask.EMPTY));
     }
 
     static void expireFormat1Timer(ShardState state, Command.ExpireTimer command) {
@@ -68,7 +77,8 @@ final class TimerApplier {
         Group group = mailbox == null ? null : mailbox.findGroup(command.groupId());
         Timer timer = group == null ? null : group.findTimer(command.name());
         if (group != null && timer != null && timer.generation() == command.generation() && !timer.queued()) {
-            group.putTimer(new Timer(timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true));
+            group.putTimer(new Timer(
+                    timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true, SenderMask.EMPTY));
             group.mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, timer.generation(), timer.name()));
             state.finishUpdate(group.mailbox);
         }

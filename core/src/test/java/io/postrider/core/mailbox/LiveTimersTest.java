@@ -36,7 +36,7 @@ class LiveTimersTest {
                     expected.remove(name);
                 }
                 default -> {
-                    timers.setTimer(name, timeMs, 0);
+                    timers.setTimer(name, timeMs, 0, SenderMask.EMPTY);
                     expected.put(name, timeMs);
                 }
             }

@@ -9,6 +9,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.shard.outbox.OutboxDriver;
 import io.postrider.core.shard.term.DeferredTask;
@@ -285,12 +286,15 @@ public final class HandlerScheduler {
         List<Effect> otherEffects = List.of();
         String refusal = null;
         long startMs = timers.findStartMs(group, task.handler, effects, nowMs);
-        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs))) {
+        int senderMask = task.handler == Handler.MESSAGE && TimerDriver.hasTimerEffect(effects)
+                ? SenderMask.hashRecords(lane.batch.records.getArray(), task.recordPosition, runCount)
+                : SenderMask.EMPTY;
+        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs, senderMask))) {
             int previousTimerCount = group.getLiveTimerCount();
             if (expiring != null) {
                 timers.completeExpirations(group, task.timerNames.subList(0, runCount));
             }
-            otherEffects = timers.applyEffects(group, task.handler, effects, startMs);
+            otherEffects = timers.applyEffects(group, effects, startMs, senderMask);
             refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
         }
         if (refusal != null) {

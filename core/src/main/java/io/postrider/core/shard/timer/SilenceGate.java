@@ -3,9 +3,12 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
+import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.protocol.rpc.ChannelKey;
@@ -13,6 +16,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +25,7 @@ import java.util.function.Consumer;
 /**
  * Keeps a message that ends a silence from overtaking an overdue timer, which it would reset although the silence was real.
  *
- * <p>Only a silence as long as the mailbox's shortest timeout is deferred, so waiting timers do not stop a steady sender.
+ * <p>Timers can wait for seconds, so only the messages that are likely to reset such a timer wait with them. See journal/timers.md.
  */
 public final class SilenceGate {
     /** Exceeds the holds and the timeout of a client. After it, accepting messages matters more than their order with a timer. */
@@ -110,6 +114,7 @@ public final class SilenceGate {
             return true;
         }
         if (mailbox.shortestTimeoutMs != 0
+                && mailbox.timerUsage != TimerUsage.INDEPENDENT
                 && silence.durationMs() >= Math.min(mailbox.shortestTimeoutMs, Integer.MAX_VALUE)
                 && tryDeferMessage(mailbox, channelId, silence)) {
             return false;
@@ -131,14 +136,12 @@ public final class SilenceGate {
 
     private boolean tryDeferMessage(Mailbox mailbox, int channelId, Silence silence) {
         long nowMs = leadership.clock.getNowMs();
-        long dueMs = Long.MAX_VALUE;
-        for (Group group : mailbox.groups) {
-            dueMs = Math.min(dueMs, TimerDriver.findDueMs(group));
-        }
-        if (dueMs >= nowMs) {
+        if (Arrays.stream(mailbox.groups).allMatch(group -> TimerDriver.findDueMs(group) >= nowMs)) {
             deferrals.remove(mailbox.id);
+            return false;
         }
-        if (dueMs >= Math.min(silence.endMs(), nowMs - ShardClock.TOLERATED_DELAY_MS)) {
+        long dueMs = findWatchdogDueMs(mailbox, silence, nowMs - ShardClock.TOLERATED_DELAY_MS);
+        if (dueMs == Long.MAX_VALUE) {
             return false;
         }
         Deferral deferral = deferrals.get(mailbox.id);
@@ -156,5 +159,27 @@ public final class SilenceGate {
             }
         }
         return true;
+    }
+
+    /**
+     * Returns the earliest due time below {@code overdueMs} of a timer that the selected channel's message must follow, or
+     * {@link Long#MAX_VALUE}. Another sender's timer counts only while a delay of the cluster holds it, or for a new sender,
+     * which may be the same device after a restart. One dead client would otherwise stop all senders with pauses.
+     */
+    private long findWatchdogDueMs(Mailbox mailbox, Silence silence, long overdueMs) {
+        int senderMask = silence.sequence() == 1 ? SenderMask.EMPTY : mailbox.hashSelectedSender();
+        long heldFromMs = TimerDriver.limitWatermark(mailbox, leadership.clock.predictWatermarkMs(overdueMs));
+        long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
+        long dueMs = Long.MAX_VALUE;
+        for (Group group : mailbox.groups) {
+            if (group.hasLiveTimers()) {
+                LiveTimers timers = group.getLiveTimers();
+                dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, toMs, senderMask));
+                dueMs = Math.min(
+                        dueMs,
+                        timers.findSenderDueMs(Math.max(timers.proposedTickMs, heldFromMs), toMs, SenderMask.EMPTY));
+            }
+        }
+        return dueMs == Long.MAX_VALUE ? dueMs : dueMs - mailbox.clockOffsetMs;
     }
 }

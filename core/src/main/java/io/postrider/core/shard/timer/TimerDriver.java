@@ -4,7 +4,9 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.state.Command;
@@ -111,36 +113,64 @@ public final class TimerDriver {
         boolean isRepeated = group.mailbox.lastMessageClockMs != 0
                 && group.mailbox.lastMessageClockMs < termStartMs
                 && !group.mailbox.inbox.hasPredictions()
-                && effects.stream()
-                        .allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
+                && effects.stream().allMatch(TimerDriver::isTimerEffect);
         return isRepeated ? group.mailbox.lastMessageClockMs + 1 : nowMs;
     }
 
-    /** Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects. */
-    public List<Effect> applyEffects(Group group, Handler handler, List<Effect> effects, long nowMs) {
+    public static boolean hasTimerEffect(List<Effect> effects) {
+        for (int index = 0; index < effects.size(); index++) {
+            if (isTimerEffect(effects.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isTimerEffect(Effect effect) {
+        return effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer;
+    }
+
+    /**
+     * Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects.
+     * {@code senderMask} is empty unless they ran messages.
+     */
+    public List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs, int senderMask) {
         clock.enablePauseChecks();
         List<Effect> otherEffects = List.of();
-        long timeoutMs = Long.MAX_VALUE;
+        long timeoutMs = 0;
+        boolean isReset = false;
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
             if (effect instanceof Effect.SetTimer timer) {
-                group.setLiveTimer(timer, nowMs);
-                timeoutMs = timer.repeat() ? timeoutMs : Math.clamp(timer.delayMs(), 1, timeoutMs);
+                isReset |= group.setLiveTimer(timer, nowMs, senderMask);
+                if (!timer.repeat() && (timeoutMs == 0 || timer.delayMs() < timeoutMs)) {
+                    timeoutMs = Math.max(1, timer.delayMs());
+                }
                 scheduleGroup(group, nowMs + timer.delayMs());
             } else if (effect instanceof Effect.CancelTimer(String name)) {
                 group.getLiveTimers().cancelTimer(name);
+                isReset = true;
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
             }
         }
-        Mailbox mailbox = group.mailbox;
-        if (handler == Handler.MESSAGE
-                && timeoutMs != Long.MAX_VALUE
-                && (mailbox.shortestTimeoutMs == 0 || timeoutMs < mailbox.shortestTimeoutMs)) {
-            leadership.proposeLazily(new Command.RecordTimeout(mailbox.id, timeoutMs));
+        if (senderMask != SenderMask.EMPTY) {
+            recordUsage(group, timeoutMs, isReset);
         }
         return otherEffects;
+    }
+
+    private void recordUsage(Group group, long timeoutMs, boolean isReset) {
+        Mailbox mailbox = group.mailbox;
+        TimerUsage usage = isReset ? TimerUsage.RESET : mailbox.timerUsage;
+        if (usage == TimerUsage.UNKNOWN
+                && ++group.timerTaskCount > mailbox.channels.asList().size()) {
+            usage = TimerUsage.INDEPENDENT;
+        }
+        if (usage != mailbox.timerUsage || mailbox.isShorterTimeout(timeoutMs)) {
+            leadership.proposeLazily(new Command.RecordTimeout(mailbox.id, timeoutMs, usage));
+        }
     }
 
     public void completeExpirations(Group group, List<String> names) {
@@ -157,7 +187,7 @@ public final class TimerDriver {
 
     public void rollBack(Group group) {
         if (group.hasLiveTimers()) {
-            group.getLiveTimers().rollBack();
+            group.rollBackLiveTimers();
             scheduleGroup(group, findDueMs(group));
         }
     }
@@ -232,7 +262,7 @@ public final class TimerDriver {
     }
 
     /** Converts the shard's watermark to that of the mailbox, on the mailbox's clock. */
-    private static long limitWatermark(Mailbox mailbox, long shardWatermarkMs) {
+    static long limitWatermark(Mailbox mailbox, long shardWatermarkMs) {
         TimerHold hold = getHold(mailbox);
         long timeMs = shardWatermarkMs + mailbox.clockOffsetMs;
         return hold == null ? timeMs : hold.limitTime(timeMs);

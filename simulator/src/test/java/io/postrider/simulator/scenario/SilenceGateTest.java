@@ -1,0 +1,154 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.LogLine;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** While timers wait, only a message that would hide a silence waits with them. */
+class SilenceGateTest {
+    private static final int TIMEOUT_MS = 300;
+    private static final int SILENCE_MS = 600;
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    private final Scheduler scheduler = scenario.scheduler;
+    private final SendStream first;
+    private final SendStream second;
+    private final SenderHistory deadSender;
+    private int expirationCount;
+
+    SilenceGateTest() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "timers");
+        first = scenario.openSender(null).getStream("rig");
+        second = scenario.openSender(null).getStream("rig");
+        deadSender = scenario.openSender(null);
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onLogLine(MailboxHistory mailbox, LogLine line) {
+                expirationCount++;
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void messagesDoNotWaitForTimersThatNoMessageChanges(boolean isClusterPaused) {
+        setTimerNames(message -> message.sender() + "/" + message.sequence());
+        sendMessages(deadSender.getStream("rig"), first, second, first);
+        if (isClusterPaused) {
+            pauseCluster();
+        } else {
+            deadSender.client.kill();
+        }
+
+        for (int count = 0; count < 2; count++) {
+            scheduler.runFor(SILENCE_MS);
+            sendMessages(first);
+            assertThat(first.getUnansweredCount()).isZero();
+        }
+        assertThat(expirationCount).isZero();
+        scenario.finishAndCheck();
+        assertThat(expirationCount).isEqualTo(6);
+    }
+
+    @Test
+    void deadClientDoesNotStopSendersThatShareATimer() {
+        setTimerNames(_ -> "silence");
+        sendMessages(first, second, deadSender.getStream("rig"));
+        deadSender.client.kill();
+
+        for (SendStream stream : List.of(first, second, first, second)) {
+            scheduler.runFor(SILENCE_MS);
+            sendMessages(stream);
+            assertThat(stream.getUnansweredCount()).isZero();
+        }
+        scenario.finishAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deadClientDoesNotHideTheSilenceOfAnother(boolean isMoved) {
+        setTimerNames(ReceivedMessage::sender);
+        sendMessages(deadSender.getStream("rig"), first);
+        deadSender.client.kill();
+        if (isMoved) {
+            scenario.moveMailbox("rig", scenario.getMachine(1));
+        }
+
+        scheduler.runFor(2 * SILENCE_MS);
+        sendMessages(first);
+        scenario.waitUntilAnswered(first);
+        scheduler.runFor(100);
+
+        assertThat(expirationCount).isEqualTo(2);
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void pauseDoesNotHideTheSilenceOfSendersThatShareATimer() {
+        setTimerNames(_ -> "silence");
+        sendMessages(first, second);
+        pauseCluster();
+
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(first);
+        scenario.waitUntilAnswered(first);
+        scheduler.runFor(100);
+
+        assertThat(expirationCount).isOne();
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void deviceThatRestartsUnderAnotherNameDoesNotHideItsSilence() {
+        setTimerNames(_ -> "silence");
+        sendMessages(deadSender.getStream("rig"));
+        deadSender.client.kill();
+
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(first);
+        scenario.waitUntilAnswered(first);
+        scheduler.runFor(100);
+
+        assertThat(expirationCount).isOne();
+        scenario.finishAndCheck();
+    }
+
+    private void setTimerNames(Function<ReceivedMessage, String> getName) {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null) {
+                run.emitEffect(new Effect.SetTimer(getName.apply(message), TIMEOUT_MS, false));
+            } else if (run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(new Effect.Log("expired"));
+            }
+        });
+    }
+
+    private void sendMessages(SendStream... streams) {
+        for (SendStream stream : streams) {
+            stream.sendMessage(20);
+            scheduler.runFor(60);
+        }
+    }
+
+    private void pauseCluster() {
+        scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        scheduler.runFor(300);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::resume);
+    }
+}
