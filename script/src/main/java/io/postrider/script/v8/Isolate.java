@@ -4,6 +4,7 @@ import com.caoccao.javet.enums.JSRuntimeType;
 import com.caoccao.javet.enums.V8MicrotasksPolicy;
 import com.caoccao.javet.exceptions.JavetException;
 import com.caoccao.javet.interop.V8Host;
+import com.caoccao.javet.interop.V8Locker;
 import com.caoccao.javet.interop.V8Runtime;
 import com.caoccao.javet.interop.callback.JavetCallbackContext;
 import com.caoccao.javet.interop.loader.IJavetLibLoadingListener;
@@ -42,6 +43,13 @@ final class Isolate implements AutoCloseable {
     private static final int MAX_RETAINED_INPUT_BYTES = 16 << 20;
 
     final V8Runtime runtime = V8Host.getV8Instance().createV8Runtime();
+
+    /**
+     * Otherwise each call takes the lock anew, which discards the pending interrupts. Code whose compilation ended between two
+     * batches was then never installed. See journal/peer-throughput.md.
+     */
+    private final V8Locker lock = runtime.getV8Locker();
+
     final ControlBlock control;
     final LineTracer tracer = new LineTracer();
     final List<JavetCallbackContext> callbacks = new ArrayList<>();
@@ -140,6 +148,7 @@ final class Isolate implements AutoCloseable {
             module.close();
         }
         callbacks.forEach(callback -> runtime.removeCallbackContext(callback.getHandle()));
+        lock.close();
         runtime.close();
     }
 
