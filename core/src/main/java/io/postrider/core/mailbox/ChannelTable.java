@@ -31,6 +31,11 @@ public final class ChannelTable {
     }
 
     public @Nullable Channel findById(int id) {
+        // Ids are consecutive until a channel is removed, and each step of a search in a large table is a cache miss.
+        int expectedIndex = id - ids[0];
+        if (expectedIndex >= 0 && expectedIndex < size && ids[expectedIndex] == id) {
+            return channels[expectedIndex];
+        }
         int index = Arrays.binarySearch(ids, 0, size, id);
         return index < 0 ? null : channels[index];
     }

@@ -86,6 +86,11 @@ public class Inbox {
         return offset >= firstOffset && offset < getPredictedOffset() ? store.prefetchRecord(getReference(offset)) : 0;
     }
 
+    /** Does nothing unless the last record follows {@code offset}. */
+    int prefetchLastRecord(long offset) {
+        return prefetchRecord(Math.max(offset + 1, getPredictedOffset() - 1));
+    }
+
     public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
         addReference(store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength));
     }

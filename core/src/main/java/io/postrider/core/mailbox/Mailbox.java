@@ -257,6 +257,11 @@ public final class Mailbox extends MailboxLeaderFields {
         inbox.trim();
     }
 
+    /** Reads a field of each cache line after the hot fields. The result has no meaning. */
+    long prefetchColdFields() {
+        return epoch + specHash + (outbox == null ? 0 : 1);
+    }
+
     /** A reader that has nothing to acknowledge is not idle, and its subscription retains nothing. */
     private Subscription ageSubscription(Subscription subscription) {
         if (!subscription.temporary()) {

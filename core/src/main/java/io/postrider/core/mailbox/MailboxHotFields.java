@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.SenderIdentity;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class MailboxHotFields extends MailboxExecution {
     static final Group[] NO_GROUPS = new Group[0];
+    private static final byte[] NO_SENDER_NAME = {};
 
     public final long id;
     public final Inbox inbox = this;
@@ -41,7 +41,7 @@ public abstract class MailboxHotFields extends MailboxExecution {
     private long selectedSequence;
     private int selectedPredictedCount;
     private String selectedOwner = "";
-    private byte[] selectedSenderName = Slice.EMPTY.array();
+    private byte[] selectedSenderName = NO_SENDER_NAME;
 
     MailboxHotFields(long id, MessageStore store) {
         super(store);
@@ -175,8 +175,9 @@ public abstract class MailboxHotFields extends MailboxExecution {
     }
 
     /** Reads a field of each cache line. The result has no meaning. */
-    final long prefetchFields() {
-        return getFirstOffset() + predictionBarrier + selectedSequence + (selectedChannel == null ? 0 : 1);
+    @SuppressWarnings("ReferenceEquality")
+    public final long prefetchFields() {
+        return getFirstOffset() + predictionBarrier + selectedSequence + (selectedSenderName == NO_SENDER_NAME ? 0 : 1);
     }
 
     private void setSelectedChannel(@Nullable Channel channel) {

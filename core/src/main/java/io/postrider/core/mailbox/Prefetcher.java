@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.handler.WorkBatch;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +17,6 @@ public final class Prefetcher {
 
     /** Keeps the compiler from removing the loads. */
     public long checksum;
-
-    public void prefetchMailboxes(@Nullable Mailbox[] mailboxes, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            sum += mailbox == null ? 0 : mailbox.prefetchFields();
-        }
-        checksum += sum;
-    }
 
     /** Loads the positions of the next references, for mailboxes that are already in the cache. */
     public void prefetchRings(@Nullable Mailbox[] mailboxes, int count) {
@@ -49,8 +41,9 @@ public final class Prefetcher {
 
     /** Loads the replicated fields of the groups, their briefcases and the references of the oldest events. */
     public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
+        prefetchColdFields(mailboxes, count);
         long sum = 0;
-        for (int depth = 0; depth < 5; depth++) {
+        for (int depth = 0; depth < 4; depth++) {
             for (int index = 0; index < count; index++) {
                 Mailbox mailbox = mailboxes[index];
                 sum += mailbox == null ? 0 : readBriefcases(mailbox, depth);
@@ -96,11 +89,27 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    /** Loads the fields of {@link #BATCH_SIZE} groups. */
-    public void prefetchGroupFields(List<Group> groups, int fromIndex) {
+    public void prefetchColdFields(@Nullable Mailbox[] mailboxes, int count) {
         long sum = 0;
-        for (int index = fromIndex; index < Math.min(groups.size(), fromIndex + BATCH_SIZE); index++) {
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            sum += mailbox == null ? 0 : mailbox.prefetchColdFields();
+        }
+        checksum += sum;
+    }
+
+    /** Loads the fields of {@link #BATCH_SIZE} groups, and the mailboxes of those that will commit. */
+    public void prefetchForResults(List<Group> groups, WorkBatch batch, int fromIndex) {
+        int toIndex = Math.min(groups.size(), fromIndex + BATCH_SIZE);
+        long sum = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
             sum += groups.get(index).prefetchFields();
+        }
+        for (int index = fromIndex; index < toIndex; index++) {
+            if (batch.getTask(index).mustCommit) {
+                Mailbox mailbox = groups.get(index).mailbox;
+                sum += mailbox.prefetchFields() + mailbox.epoch;
+            }
         }
         checksum += sum;
     }
@@ -118,17 +127,14 @@ public final class Prefetcher {
 
     private static long readBriefcases(Mailbox mailbox, int depth) {
         if (depth == 0) {
-            return mailbox.prefetchFields() + mailbox.epoch + mailbox.lastGroupId + (mailbox.outbox == null ? 0 : 1);
-        }
-        if (depth == 1) {
             return mailbox.groups.length + mailbox.prefetchOldestReferences();
         }
         long sum = 0;
         for (Group group : mailbox.groups) {
-            if (depth == 2) {
+            if (depth == 1) {
                 sum += group.prefetchReplicatedFields();
             } else if (group.briefcase != null) {
-                sum += depth == 3 ? group.briefcase.getByteCount() : group.briefcase.prefetch();
+                sum += depth == 2 ? group.briefcase.getByteCount() : group.briefcase.prefetch();
             }
         }
         return sum;
@@ -146,7 +152,8 @@ public final class Prefetcher {
             case 0 -> group.prefetchFields();
             case 1 -> group.mailbox.prefetchFields();
             case 2 -> group.mailbox.inbox.getReference(group.executedOffset);
-            default -> group.mailbox.inbox.prefetchRecord(group.executedOffset);
+            // Each batch of a sender is elsewhere in the store.
+            default -> (long) group.mailbox.prefetchRecord(group.executedOffset) + group.mailbox.prefetchLastRecord(group.executedOffset);
         };
     }
 }

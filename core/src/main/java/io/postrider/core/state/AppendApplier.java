@@ -67,8 +67,7 @@ final class AppendApplier {
                 mailboxIds[count] = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
                 runPositions[count++] = position;
             }
-            state.findMailboxes(mailboxIds, count, mailboxes);
-            prefetcher.prefetchMailboxes(mailboxes, count);
+            state.findAllForUpdate(mailboxIds, count, mailboxes);
             // The leader has already stored the messages that it predicted.
             if (prediction == null || state.listener == ShardListener.NONE) {
                 prefetcher.prefetchRings(mailboxes, count);

@@ -48,9 +48,9 @@ final class CommitApplier {
                 outboxIds.add(outbox.mailboxId());
             }
         }
-        state.findMailboxes(commitIds.elements(), commitIds.size(), mailboxes);
+        state.findAllForUpdate(commitIds.elements(), commitIds.size(), mailboxes);
         prefetcher.prefetchBriefcases(mailboxes, commitIds.size());
-        state.findMailboxes(outboxIds.elements(), outboxIds.size(), mailboxes);
+        state.findAllForUpdate(outboxIds.elements(), outboxIds.size(), mailboxes);
         prefetcher.prefetchGroups(mailboxes, 0, outboxIds.size());
         prefetcher.prefetchOutboxes(mailboxes, outboxIds.size());
         return fromIndex + count;

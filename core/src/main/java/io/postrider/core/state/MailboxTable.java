@@ -24,14 +24,16 @@ final class MailboxTable extends Long2ObjectOpenHashMap<Mailbox> {
             slots[index] = slot;
             sum += key[slot] + (values[slot] == null ? 0 : 1);
         }
-        checksum = sum;
         for (int index = 0; index < count; index++) {
             while (key[slots[index]] != mailboxIds[index] && key[slots[index]] != 0) {
                 slots[index] = (slots[index] + 1) & mask;
             }
         }
         for (int index = 0; index < count; index++) {
-            results[index] = (Mailbox) values[slots[index]];
+            Mailbox mailbox = (Mailbox) values[slots[index]];
+            results[index] = mailbox;
+            sum += mailbox == null ? 0 : mailbox.prefetchFields();
         }
+        checksum = sum;
     }
 }

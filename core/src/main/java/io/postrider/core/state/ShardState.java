@@ -117,9 +117,14 @@ public final class ShardState {
         return new MailboxLocation(mailbox.id, shardId, mailbox.epoch);
     }
 
-    /** Looks up the first {@code count} of {@code mailboxIds}, faster than one at a time. */
+    /** Looks up the first {@code count} of {@code mailboxIds}, faster than one at a time, and loads their hot fields. */
     public void findMailboxes(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
         mailboxes.getAll(mailboxIds, count, results);
+    }
+
+    /** Also loads what {@link #prepareUpdate} will capture. */
+    void findAllForUpdate(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
+        findMailboxes(mailboxIds, count, results);
         if (openSnapshot != null) {
             openSnapshot.prefetchUncaptured(results, count);
         }

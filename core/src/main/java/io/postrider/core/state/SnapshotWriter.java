@@ -110,7 +110,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     private void prefetchMailboxes() {
         int count = Math.min(Prefetcher.BATCH_SIZE, mailboxIds.length - nextMailboxIndex);
         @Nullable Mailbox[] mailboxes = new Mailbox[count];
-        state.findMailboxes(
+        state.findAllForUpdate(
                 Arrays.copyOfRange(mailboxIds, nextMailboxIndex, nextMailboxIndex + count), count, mailboxes);
     }
 

@@ -37,6 +37,7 @@ final class ResultReader {
     void readResults(ByteReader input, WorkBatch batch) {
         int resultCount = batch.results.size();
         try {
+            slots.prefetchValues(batch);
             readItems(input, batch);
         } catch (RuntimeException exception) {
             batch.results.subList(resultCount, batch.results.size()).clear();

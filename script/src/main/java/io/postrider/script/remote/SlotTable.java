@@ -2,7 +2,9 @@ package io.postrider.script.remote;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.WorkBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,9 @@ final class SlotTable {
     static final int SCRATCH_SLOT = -1;
 
     private @Nullable Entry[] entries = new Entry[0];
+
+    /** Keeps the compiler from removing the prefetching loads. */
+    int checksum;
 
     static final class Entry {
         final String mailbox;
@@ -49,6 +54,22 @@ final class SlotTable {
             entries[toWorkerSlot(slot)] = null;
         }
         return hadEntry;
+    }
+
+    /** Loads the briefcases that the results of {@code batch} will be compared with, so that their cache misses overlap. */
+    void prefetchValues(WorkBatch batch) {
+        List<Entry> committing = new ArrayList<>();
+        for (int index = 0; index < batch.getTaskCount(); index++) {
+            WorkBatch.Task task = batch.getTask(index);
+            if (task.mustCommit && hasEntry(task.slot)) {
+                committing.add(getEntry(task.slot));
+            }
+        }
+        int sum = 0;
+        for (Entry entry : committing) {
+            sum += entry.value == null ? 0 : entry.value.length;
+        }
+        checksum = sum;
     }
 
     boolean hasEntry(int slot) {

@@ -210,7 +210,7 @@ public final class HandlerScheduler {
         int resultIndex = 0;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
             if (taskIndex % Prefetcher.BATCH_SIZE == 0) {
-                prefetcher.prefetchGroupFields(lane.taskGroups, taskIndex);
+                prefetcher.prefetchForResults(lane.taskGroups, batch, taskIndex);
             }
             boolean hasResult = resultIndex < batch.results.size()
                     && batch.results.get(resultIndex).taskIndex() == taskIndex;

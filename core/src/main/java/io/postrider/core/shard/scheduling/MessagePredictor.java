@@ -114,7 +114,6 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
             }
             runPositions[count] = position;
             leadership.state.findMailboxes(mailboxIds, count, mailboxes);
-            prefetcher.prefetchMailboxes(mailboxes, count);
             prefetcher.prefetchRings(mailboxes, count);
             for (int index = 0; index < count; index++) {
                 Mailbox mailbox = mailboxes[index];

@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a message that ends a silence from overtaking an overdue timer, which it would reset although the silence was real.
@@ -35,6 +37,7 @@ public final class SilenceGate {
 
     private final Leadership leadership;
     private final Consumer<Mailbox> onDeferral;
+    private final Prefetcher prefetcher = new Prefetcher();
     private final Long2ObjectOpenHashMap<Deferral> deferrals = new Long2ObjectOpenHashMap<>();
 
     /** The silences, by channel id, whose messages have waited since {@code startMs} for the timers that were due then. */
@@ -50,8 +53,14 @@ public final class SilenceGate {
     public Set<ChannelKey> findDeferredChannels(DataRequest.Append append, String device) {
         Set<ChannelKey> deferred = Set.of();
         DataResponse.LeaderTime time = append.sentAfter();
-        for (DataRequest.EndedSilence ended : append.silences()) {
-            Mailbox mailbox = leadership.state.findMailbox(ended.mailboxId());
+        List<DataRequest.EndedSilence> silences = append.silences();
+        @Nullable Mailbox[] mailboxes = new Mailbox[Math.min(silences.size(), Prefetcher.BATCH_SIZE)];
+        for (int index = 0; index < silences.size(); index++) {
+            if (index % mailboxes.length == 0) {
+                findMailboxes(silences, index, mailboxes);
+            }
+            DataRequest.EndedSilence ended = silences.get(index);
+            Mailbox mailbox = mailboxes[index % mailboxes.length];
             long endMs = time != null && time.term() == leadership.term ? time.clockMs() - ended.ageMs() : UNKNOWN_TIME;
             Silence silence = new Silence(ended.sequence(), ended.durationMs(), endMs);
             if (mailbox != null && !admitMessage(mailbox, ended.channelId(), device, silence)) {
@@ -60,6 +69,13 @@ public final class SilenceGate {
             }
         }
         return deferred;
+    }
+
+    private void findMailboxes(List<DataRequest.EndedSilence> silences, int fromIndex, @Nullable Mailbox[] mailboxes) {
+        long[] mailboxIds = new long[Math.min(mailboxes.length, silences.size() - fromIndex)];
+        Arrays.setAll(mailboxIds, index -> silences.get(fromIndex + index).mailboxId());
+        leadership.state.findMailboxes(mailboxIds, mailboxIds.length, mailboxes);
+        prefetcher.prefetchColdFields(mailboxes, mailboxIds.length);
     }
 
     /**
