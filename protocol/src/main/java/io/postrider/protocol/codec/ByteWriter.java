@@ -77,7 +77,24 @@ public final class ByteWriter {
     }
 
     public void writeVarLong(long value) {
-        int length = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7 + 1;
+        if ((value & ~0x7fL) == 0) {
+            writeByte((int) value);
+        } else {
+            writeLargeVarLong(value);
+        }
+    }
+
+    private void writeLargeVarLong(long value) {
+        int length = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value)) / 7 + 1;
+        if (length <= Long.BYTES && array.length - size >= Long.BYTES) {
+            // The processor could not predict the end of a loop.
+            long groups = (value & 0xfffffffL) | ((value & 0xfffffff0000000L) << 4);
+            groups = (groups & 0x00003fff00003fffL) | ((groups & 0x0fffc0000fffc000L) << 2);
+            groups = (groups & 0x007f007f007f007fL) | ((groups & 0x3f803f803f803f80L) << 1);
+            LittleEndian.putLong(array, size, groups | (0x0080808080808080L >>> (Byte.SIZE * (Long.BYTES - length))));
+            size += length;
+            return;
+        }
         int position = reserve(length);
         byte[] bytes = array;
         long remaining = value;

@@ -104,4 +104,16 @@ class CodecTest {
             assertThatThrownBy(() -> CODEC.decode(truncated)).isInstanceOf(MalformedDataException.class);
         }
     }
+
+    @Property
+    void variableLengthIntegersHaveOneEncodingAtAnyCapacity(@ForAll long bits, @ForAll byte shift) {
+        long value = bits >>> shift;
+        ByteWriter exact = new ByteWriter(0);
+        ByteWriter ample = new ByteWriter(16);
+        exact.writeVarLong(value);
+        ample.writeVarLong(value);
+
+        assertThat(ample.toByteArray()).isEqualTo(exact.toByteArray());
+        assertThat(new ByteReader(ample.toSlice()).readVarLong()).isEqualTo(value);
+    }
 }
