@@ -3,6 +3,7 @@ package io.postrider.core.mailbox;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -72,21 +73,34 @@ public final class MessageStore {
     long addEvent(
             Handler kind, long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
         int length = EventRecord.HEADER_BYTES + sender.length + bodyLength;
-        long reference = allocateRecord(length, false);
-        int position = getPosition(reference);
-        getPage(reference)
-                .buffer
+        Page page = selectPage(length, false);
+        int position = page.usedBytes;
+        long reference = allocateRecord(page, length);
+        ByteBuffer buffer = page.buffer
                 .putInt(position + EventRecord.LENGTH, length)
                 .putInt(position + EventRecord.KIND, kind.ordinal() | (sender.length << 16))
                 .putLong(position + EventRecord.ACCEPTED_AT_MS, timeMs)
-                .putLong(position + EventRecord.SEQUENCE, sequence)
-                .put(position + EventRecord.HEADER_BYTES, sender)
-                .put(position + EventRecord.HEADER_BYTES + sender.length, body, bodyOffset, bodyLength);
+                .putLong(position + EventRecord.SEQUENCE, sequence);
+        putName(buffer, position + EventRecord.HEADER_BYTES, sender);
+        buffer.put(position + EventRecord.HEADER_BYTES + sender.length, body, bodyOffset, bodyLength);
         return kind == Handler.MESSAGE ? reference : reference | NOT_MESSAGE;
     }
 
+    /** A bulk copy's call costs more than the few words of a name. */
+    private static void putName(ByteBuffer buffer, int position, byte[] name) {
+        int lastIndex = name.length - Long.BYTES;
+        if (lastIndex < 0) {
+            buffer.put(position, name);
+            return;
+        }
+        for (int index = 0; index < lastIndex; index += Long.BYTES) {
+            buffer.putLong(position + index, LittleEndian.getLong(name, index));
+        }
+        buffer.putLong(position + lastIndex, LittleEndian.getLong(name, lastIndex));
+    }
+
     long addRecord(byte[] source, int offset, int length) {
-        long reference = allocateRecord(length, false);
+        long reference = allocateRecord(selectPage(length, false), length);
         getPage(reference).buffer.put(getPosition(reference), source, offset, length);
         return source[offset + EventRecord.KIND] == Handler.MESSAGE.ordinal() ? reference : reference | NOT_MESSAGE;
     }
@@ -163,7 +177,7 @@ public final class MessageStore {
             return reference;
         }
         int length = getLength(reference);
-        long copy = allocateRecord(length, true);
+        long copy = allocateRecord(selectPage(length, true), length);
         getPage(copy).buffer.put(getPosition(copy), source.buffer, getPosition(reference), length);
         release(reference);
         return copy | (reference & NOT_MESSAGE);
@@ -191,15 +205,23 @@ public final class MessageStore {
         chargedRecordCount = recordCount;
     }
 
-    private long allocateRecord(int length, boolean forCompaction) {
-        boolean dedicated = length > pageBytes / 4;
-        Page page = dedicated ? addPage(length) : forCompaction ? compactionPage : appendPage;
-        if (page == null || (!dedicated && page.usedBytes + length > pageBytes)) {
-            page = replaceOpenPage(page, forCompaction);
+    /** Returns a page with space for {@code length} bytes. */
+    private Page selectPage(int length, boolean forCompaction) {
+        if (needsOwnPage(length)) {
+            return addPage(length);
         }
+        Page page = forCompaction ? compactionPage : appendPage;
+        return page == null || page.usedBytes + length > pageBytes ? replaceOpenPage(page, forCompaction) : page;
+    }
+
+    private boolean needsOwnPage(int length) {
+        return length > pageBytes / 4;
+    }
+
+    private long allocateRecord(Page page, int length) {
         long reference = ((long) page.index << (2 * FIELD_BITS))
                 | ((long) page.usedBytes << FIELD_BITS)
-                | (dedicated ? 0 : length);
+                | (needsOwnPage(length) ? 0 : length);
         page.usedBytes += length;
         pageLiveBytes[page.index] += length;
         recordCount++;

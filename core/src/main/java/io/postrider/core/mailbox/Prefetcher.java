@@ -153,7 +153,9 @@ public final class Prefetcher {
             case 1 -> group.mailbox.prefetchFields();
             case 2 -> group.mailbox.inbox.getReference(group.executedOffset);
             // Each batch of a sender is elsewhere in the store.
-            default -> (long) group.mailbox.prefetchRecord(group.executedOffset) + group.mailbox.prefetchLastRecord(group.executedOffset);
+            default ->
+                (long) group.mailbox.prefetchRecord(group.executedOffset)
+                        + group.mailbox.prefetchLastRecord(group.executedOffset);
         };
     }
 }
