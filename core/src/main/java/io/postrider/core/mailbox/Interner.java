@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.List;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -20,8 +21,9 @@ public final class Interner {
 
     private Map<Object, Object> current = new HashMap<>();
     private Map<Object, Object> previous = new HashMap<>();
-    private @Nullable GroupCode lastCode;
-    private String lastCodeHash = "";
+    private List<GroupSpec> lastSpecs = List.of();
+    private @Nullable Limits lastLimits;
+    private List<GroupDefinition> lastDefinitions = List.of();
 
     private record DefinitionKey(
             String name,
@@ -31,22 +33,29 @@ public final class Interner {
             int timeoutMs,
             long constantsTimeMs) {}
 
+    /** Defines new groups. One log entry passes the same {@code specs} for thousands of mailboxes, so it must be immutable. */
+    public List<GroupDefinition> defineAll(List<GroupSpec> specs, Limits limits) {
+        if (specs != lastSpecs || limits != lastLimits) {
+            lastDefinitions = specs.stream().map(spec -> define(spec, null, limits)).toList();
+            lastSpecs = specs;
+            lastLimits = limits;
+        }
+        return lastDefinitions;
+    }
+
     /** Resolves the omitted options of {@code spec} from {@code replaced}, or else from the defaults. */
     public GroupDefinition define(GroupSpec spec, @Nullable GroupDefinition replaced, Limits limits) {
-        if (spec.code() != lastCode) {
-            lastCodeHash = spec.code().computeHash();
-            lastCode = spec.code();
-        }
+        String codeHash = spec.code().computeHash();
         int defaultTimeoutMs = replaced == null ? limits.handlerTimeoutMs() : replaced.timeoutMs();
         return internDefinition(new GroupDefinition(
                 spec.name(),
-                lastCodeHash,
+                codeHash,
                 spec.code(),
                 spec.params() != null || replaced == null ? spec.params() : replaced.params(),
                 Objects.requireNonNullElse(
                         spec.onError(), replaced == null ? GroupSpec.ErrorPolicy.SUSPEND : replaced.onError()),
                 spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs(),
-                replaced != null && replaced.codeHash().equals(lastCodeHash) ? replaced.constantsTimeMs() : 0));
+                replaced != null && replaced.codeHash().equals(codeHash) ? replaced.constantsTimeMs() : 0));
     }
 
     public GroupDefinition internDefinition(GroupDefinition definition) {

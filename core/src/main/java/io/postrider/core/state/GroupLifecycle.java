@@ -37,9 +37,8 @@ final class GroupLifecycle {
 
     OperationResult attach(Mailbox mailbox, List<GroupSpec> specs) {
         List<GroupDefinition> additions = new ArrayList<>();
-        for (GroupSpec spec : specs) {
-            GroupDefinition definition = state.interner.define(spec, null, state.limits);
-            Group existing = mailbox.findGroup(spec.name());
+        for (GroupDefinition definition : state.interner.defineAll(specs, state.limits)) {
+            Group existing = mailbox.findGroup(definition.name());
             if (existing == null) {
                 additions.add(definition);
             } else if (existing.isDetaching()) {
@@ -47,7 +46,7 @@ final class GroupLifecycle {
             } else if (!existing.getLatestDefinition().isEquivalentTo(definition)) {
                 return new Failure(
                         ErrorCode.GROUP_CONFLICT,
-                        "group '" + spec.name() + "' is attached to '" + mailbox.name
+                        "group '" + definition.name() + "' is attached to '" + mailbox.name
                                 + "' with other code, params or options; use replaceGroup");
             }
         }

@@ -22,7 +22,8 @@ public record GroupCode(
     /** Smaller code costs less than the round trips of an upload. */
     private static final int MIN_REFERENCED_BYTES = 4096;
 
-    private static final Map<GroupCode, String> LARGE_CODE_HASHES = Collections.synchronizedMap(new WeakHashMap<>());
+    /** One request uses the same instance for thousands of mailboxes, and SHA-256 has no intrinsic in C1. */
+    private static final Map<GroupCode, String> HASHES = Collections.synchronizedMap(new WeakHashMap<>());
 
     public GroupCode(Language language, byte[] content, String className, int handlerMask, String origin) {
         this(language, content, className, handlerMask, origin, "");
@@ -63,14 +64,11 @@ public record GroupCode(
 
     /** Returns the SHA-256 digest of all components except {@code origin}, in hexadecimal. */
     public String computeHash() {
-        if (!isLarge()) {
-            return digestComponents();
-        }
-        String hash = LARGE_CODE_HASHES.get(this);
+        String hash = HASHES.get(this);
         if (hash == null) {
             // computeIfAbsent would block other event loops during the digest.
             hash = digestComponents();
-            LARGE_CODE_HASHES.put(this, hash);
+            HASHES.put(this, hash);
         }
         return hash;
     }
