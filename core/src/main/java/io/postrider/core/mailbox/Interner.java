@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import java.util.List;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -10,6 +9,7 @@ import io.postrider.protocol.rpc.ClientId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -36,7 +36,8 @@ public final class Interner {
     /** Defines new groups. One log entry passes the same {@code specs} for thousands of mailboxes, so it must be immutable. */
     public List<GroupDefinition> defineAll(List<GroupSpec> specs, Limits limits) {
         if (specs != lastSpecs || limits != lastLimits) {
-            lastDefinitions = specs.stream().map(spec -> define(spec, null, limits)).toList();
+            lastDefinitions =
+                    specs.stream().map(spec -> define(spec, null, limits)).toList();
             lastSpecs = specs;
             lastLimits = limits;
         }

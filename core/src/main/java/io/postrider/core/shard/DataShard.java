@@ -1,13 +1,9 @@
 package io.postrider.core.shard;
 
 import io.postrider.core.context.ShardContext;
-import io.postrider.core.handler.CodePreparation;
-import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
-import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.shard.term.EntryBuffer;
 import io.postrider.core.shard.term.Leadership;
@@ -26,8 +22,6 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -139,20 +133,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public void prepareLeadership(Runnable onReady) {
-        state.getMailboxes().stream()
-                .filter(mailbox -> mailbox.groups.length > 0)
-                .max(Comparator.comparingLong(mailbox -> mailbox.inbox.getByteCount()))
-                .ifPresentOrElse(busiest -> prepareHandlers(busiest, onReady), onReady);
-    }
-
-    private void prepareHandlers(Mailbox mailbox, Runnable onReady) {
-        List<GroupDefinition> definitions =
-                Arrays.stream(mailbox.groups).map(Group::getLatestDefinition).toList();
-        CodePreparation.prepareAcceptedGroups(
-                engine,
-                definitions,
-                mailbox.copyWarmUpSample(context.settings().busyMessageCount()),
-                _ -> engine.startStandby(definitions, onReady));
+        LeaderWarmUp.start(context, engine, state, onReady);
     }
 
     @Override

@@ -15,11 +15,16 @@ class InternerTest {
         Interner interner = new Interner();
 
         assertThat(interner.defineAll(specs, Limits.DEFAULT)).isSameAs(interner.defineAll(specs, Limits.DEFAULT));
-        assertThat(specs).allSatisfy(spec -> assertThat(spec.code().computeHash()).isSameAs(spec.code().computeHash()));
-        assertThat(interner.defineAll(specs.reversed(), Limits.DEFAULT)).map(group -> group.name()).containsExactly("second", "first");
+        assertThat(specs)
+                .allSatisfy(spec -> assertThat(spec.code().computeHash())
+                        .isSameAs(spec.code().computeHash()));
+        assertThat(interner.defineAll(specs.reversed(), Limits.DEFAULT))
+                .map(group -> group.name())
+                .containsExactly("second", "first");
     }
 
     private static GroupSpec createSpec(String name, int byteCount) {
-        return new GroupSpec(name, new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[byteCount], "", 1), null, null, 0);
+        return new GroupSpec(
+                name, new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[byteCount], "", 1), null, null, 0);
     }
 }

@@ -49,6 +49,7 @@ final class LeaderTracker {
 
     private static final int FIRST_OUTAGE_REPORT_MS = 3000;
     private static final int MAX_OUTAGE_REPORT_INTERVAL_MS = 15_000;
+    private static final int CONNECTION_INTERVAL_MS = 1000;
 
     private final int shardId;
     private final EventLoop loop;
@@ -64,6 +65,10 @@ final class LeaderTracker {
     private long lastSearchAtNs;
     private long relayChosenAtNs;
     private long directPingAtNs;
+    private long nextConnectionAtNs;
+    /** The preferred leader, if it has answered as a follower on its current connection. */
+    private long connectedPreferredId;
+
     private long relayDelayMs = MIN_RELAY_DELAY_MS;
     private long leaderPingTimeoutMs = MIN_LEADER_PING_TIMEOUT_MS;
 
@@ -86,6 +91,7 @@ final class LeaderTracker {
         lastSearchAtNs = loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(MIN_ROUND_INTERVAL_MS);
         relayChosenAtNs = lastSearchAtNs;
         directPingAtNs = lastSearchAtNs;
+        nextConnectionAtNs = lastSearchAtNs;
         Topology.ShardEntry entry = topology.getSnapshot().getShard(shardId);
         if (entry != null) {
             for (NodeInfo voter : entry.membership().voters()) {
@@ -132,7 +138,31 @@ final class LeaderTracker {
             if (relay != null && getElapsedMs(directPingAtNs) >= MAX_ROUND_INTERVAL_MS) {
                 pingDirectly(leader);
             }
+            if (nodeId == connectedPreferredId) {
+                connectedPreferredId = 0;
+            } else if (confirmedAtNs - nextConnectionAtNs >= 0) {
+                connectToPreferredLeader(nodeId);
+            }
         }
+    }
+
+    /** The handshakes of all callers would otherwise delay the first messages of a returning leader. */
+    private void connectToPreferredLeader(long leaderId) {
+        nextConnectionAtNs = confirmedAtNs + TimeUnit.MILLISECONDS.toNanos(CONNECTION_INTERVAL_MS);
+        NodeInfo preferred = findPreferredLeader();
+        if (preferred != null && preferred.id() != leaderId && preferred.id() != connectedPreferredId) {
+            caller.callNode(preferred, shardId, new ClusterRequest.Ping(), CONNECTION_INTERVAL_MS, response -> {
+                if (response instanceof Response.NotLeader) {
+                    connectedPreferredId = preferred.id();
+                }
+            });
+        }
+    }
+
+    private @Nullable NodeInfo findPreferredLeader() {
+        Topology.ShardEntry entry = topology.getSnapshot().getShard(shardId);
+        Topology.NodeEntry node = entry == null ? null : topology.getSnapshot().getNode(entry.preferredLeaderId());
+        return node == null ? null : node.info();
     }
 
     private void pingDirectly(NodeInfo node) {
@@ -174,12 +204,17 @@ final class LeaderTracker {
 
     void recordNotLeader(long nodeId, Response.NotLeader response) {
         learnMembership(response.membership());
+        NodeInfo preferred = findPreferredLeader();
+        if (preferred != null && preferred.id() == nodeId) {
+            connectedPreferredId = nodeId;
+        }
         if (leader != null && leader.id() == nodeId) {
             clearLeader();
         }
     }
 
     void recordDisconnect(Peer peer) {
+        connectedPreferredId = peer.getNodeId() == connectedPreferredId ? 0 : connectedPreferredId;
         if (search != null) {
             search.closePings(peer);
         }

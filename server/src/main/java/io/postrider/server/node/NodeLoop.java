@@ -137,6 +137,11 @@ final class NodeLoop implements HostListener, LoopContext {
     }
 
     @Override
+    public void warmUpNode(Runnable onDone) {
+        environment.warmUp().accept(onDone);
+    }
+
+    @Override
     public boolean isStopping() {
         return isStopping;
     }

@@ -219,8 +219,14 @@ final class ShardSupervisor {
         if (postponedOfferCount < MAX_POSTPONED_OFFER_COUNT && loop.getHost().hasApplyBacklog()) {
             postponedOfferCount++;
             responder.accept(shard.createRedirect());
+        } else if (!ShardIds.isDataShard(replica.getShardId())) {
+            responder.accept(Response.DONE);
         } else {
-            service.prepareLeadership(() -> responder.accept(Response.DONE));
+            loop.warmUpNode(() -> {
+                if (!isClosed && !shard.isLeader()) {
+                    service.prepareLeadership(() -> responder.accept(Response.DONE));
+                }
+            });
         }
     }
 
@@ -236,6 +242,9 @@ final class ShardSupervisor {
     private void onLeadershipChanged() {
         heldPings.releasePings();
         postponedOfferCount = 0;
+        if (shard.isLeader() && ShardIds.isDataShard(replica.getShardId())) {
+            loop.warmUpNode(() -> {});
+        }
         if (reconciler != null) {
             reconciler.stop();
         }

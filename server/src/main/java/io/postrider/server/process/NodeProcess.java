@@ -5,7 +5,6 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
@@ -16,7 +15,7 @@ import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.server.node.config.ServiceFactory;
-import io.postrider.server.warmup.MoveWarmUp;
+import io.postrider.server.warmup.NodeWarmUp;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
@@ -42,8 +41,6 @@ import org.slf4j.LoggerFactory;
 final class NodeProcess implements NodeMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
     private static final long LOOP_TIMEOUT_SECONDS = 10;
-    private static final long WARM_UP_POLL_INTERVAL_MS = 100;
-    private static final int MAX_WARM_UP_POLL_COUNT = 300;
 
     private final NodeOptions options;
     private final DataDirectory directory;
@@ -88,23 +85,17 @@ final class NodeProcess implements NodeMonitor {
                         / directory.getIdentity().loopCount()),
                 cpuLoad::measureBusyPercent);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
-        List<LoopEnvironment> environments = createEnvironments(self, scripts);
-        runtime = new NodeRuntime(config, environments, ServiceFactory.DEFAULT);
+        NodeWarmUp warmUp = new NodeWarmUp(transport.getLoop(self.loopCount() - 1), self);
+        runtime = new NodeRuntime(config, createEnvironments(self, scripts, warmUp), ServiceFactory.DEFAULT);
         // A copy that cannot bind the port of its original must exit before its replicas fence that process.
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
                 new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
         runtime.start(failureHandler::accept);
         started.complete(true);
-        // On one core the warm-up would delay the replicas, which a quorum may be waiting for.
-        boolean defersWarmUp = isRestart && coreCount == 1;
-        LoopEnvironment lastEnvironment = environments.getLast();
-        // A secondary node rarely gets a mailbox, and its warm-up would take the core from a primary one.
-        if (!self.isSecondary()) {
-            runWhenServing(
-                    lastEnvironment.loop(),
-                    defersWarmUp ? MAX_WARM_UP_POLL_COUNT : 0,
-                    () -> startMoveWarmUp(lastEnvironment, self));
+        // On one core the warm-up would delay the replicas, which a quorum may be waiting for. Leadership starts it.
+        if (!isRestart || coreCount > 1) {
+            warmUp.warmUpNode(() -> {});
         }
         LOGGER.info(
                 "{} on {} is at {}, with {} loops and data in {}",
@@ -171,7 +162,8 @@ final class NodeProcess implements NodeMonitor {
         }
     }
 
-    private List<LoopEnvironment> createEnvironments(NodeInfo self, ScriptRuntime scripts) throws IOException {
+    private List<LoopEnvironment> createEnvironments(NodeInfo self, ScriptRuntime scripts, NodeWarmUp warmUp)
+            throws IOException {
         List<LoopEnvironment> environments = new ArrayList<>();
         for (int index = 0; index < self.loopCount(); index++) {
             TransportLoop loop = transport.getLoop(index);
@@ -184,28 +176,10 @@ final class NodeProcess implements NodeMonitor {
                     createExecutor("bulk-" + index),
                     scripts.createHandlerEngine(loop, self),
                     scripts.createControllerEvaluator(loop, self),
-                    pages));
+                    pages,
+                    onDone -> warmUp.warmUpNode(() -> loop.execute(onDone))));
         }
         return environments;
-    }
-
-    /** Runs {@code task} once this node has caught up, or after {@code maxPollCount} polls. */
-    private void runWhenServing(EventLoop loop, int maxPollCount, Runnable task) {
-        if (maxPollCount == 0 || runtime.isServing()) {
-            task.run();
-            return;
-        }
-        loop.execute(() -> loop.schedule(
-                WARM_UP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> runWhenServing(loop, maxPollCount - 1, task)));
-    }
-
-    /** Two hops link the code. A node with spare cores makes enough of them to compile the message path too. */
-    private static void startMoveWarmUp(LoopEnvironment environment, NodeInfo self) {
-        MoveWarmUp.start(environment.loop(), self, self.loopCount() < 4 ? 2 : 32, result -> {
-            if (result instanceof Failure failure) {
-                LOGGER.warn("The move warm-up failed: {}", failure.message());
-            }
-        });
     }
 
     private static Executor createExecutor(String threadName) {

@@ -194,6 +194,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public void prepareLeadership(Runnable onReady) {
+        service.prepareLeadership(onReady);
+    }
+
+    @Override
     public void prepareHandover() {
         service.prepareHandover();
     }

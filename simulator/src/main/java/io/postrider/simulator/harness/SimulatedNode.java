@@ -196,7 +196,8 @@ public final class SimulatedNode {
                 new SimulatedExecutor(owner, machine::getMaxDiskLatencyNanos),
                 engine,
                 engine,
-                pages);
+                pages,
+                Runnable::run);
     }
 
     /** Ends the process as SIGKILL does: its connections close, and its unsynced writes stay in the page cache. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -11,6 +12,7 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -159,7 +161,12 @@ class FailoverTest {
         List<String> repeatedMessages = new ArrayList<>();
         scenario.cluster.getHandlers().addRunListener(run -> {
             Invocation invocation = run.getInvocation();
+            ObservedReplica leader = scenario.cluster.findLeader(shardId);
+            // A follower's warm-up delays no output.
+            boolean isWarmUp = leader != null
+                    && leader.getNode().getInfo().id() != invocation.node().id();
             if (invocation.message() != null
+                    && !isWarmUp
                     && !handledMessages.add(
                             invocation.mailbox() + "@" + invocation.message().offset())) {
                 repeatedMessages.add(invocation.mailbox());
@@ -205,5 +212,48 @@ class FailoverTest {
             scenario.scheduler.scheduleMs(delayMs, delivery);
             return false;
         });
+    }
+
+    @Test
+    void returningLeaderRunsHandlersAndHasItsConnectionsBeforeItLeads() {
+        scenario.createMailbox("collector", scenario.getMachine(1));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().message().offset() % 1000 == 0) {
+                scenario.history.emitMessage(run, "collector", 20);
+            }
+        });
+        scenario.scheduler.runFor(12_000);
+        machine.kill();
+        scenario.scheduler.runFor(500);
+        long nodeId = machine.getNodes().getFirst().getInfo().id();
+        Set<String> steps = new HashSet<>();
+        scenario.cluster.getHandlers().addRunListener(run -> {
+            if (run.getInvocation().node().id() == nodeId) {
+                steps.add("handler run");
+            }
+        });
+        scenario.cluster.getNetwork().addFilter((source, destination, type, frame, _) -> {
+            if (type == FrameType.REQUEST) {
+                RequestFrame request = RequestFrame.CODEC.decode(frame);
+                if (source.getNodeId() == 0 && destination.getNodeId() == nodeId && request.shardId() == shardId) {
+                    steps.add("request of the sender");
+                } else if (source.getNodeId() == nodeId && request.request() instanceof DataRequest.Execute) {
+                    steps.add("request to the collector");
+                }
+            }
+            return true;
+        });
+        long term = getTerm();
+        // The leader offers its leadership only to a follower that keeps up.
+        machine.getHost().setAddedDiskLatencyMs(200);
+        machine.start();
+        scenario.scheduler.runFor(2000);
+        machine.getHost().setAddedDiskLatencyMs(0);
+
+        scenario.cluster.waitUntil(
+                "the transfer starts", () -> scenario.cluster.findLeader(shardId) == null || getTerm() != term);
+
+        assertThat(steps).containsExactlyInAnyOrder("handler run", "request of the sender", "request to the collector");
     }
 }

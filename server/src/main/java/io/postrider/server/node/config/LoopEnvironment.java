@@ -7,8 +7,13 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.replication.disk.Disk;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
-/** What one event loop of a node runs on. {@code HostEnvironment} describes the disk and the executors. */
+/**
+ * What one event loop of a node runs on. {@code HostEnvironment} describes the disk and the executors.
+ *
+ * @param warmUp warms the code of a data shard's leader unless it has done so, and then runs its argument on {@code loop}
+ */
 public record LoopEnvironment(
         EventLoop loop,
         Network network,
@@ -17,4 +22,5 @@ public record LoopEnvironment(
         Executor bulkExecutor,
         HandlerEngine engine,
         ControllerEvaluator evaluator,
-        PageAllocator pages) {}
+        PageAllocator pages,
+        Consumer<Runnable> warmUp) {}

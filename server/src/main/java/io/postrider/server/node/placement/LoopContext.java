@@ -20,6 +20,9 @@ public interface LoopContext {
 
     long getUptimeMs();
 
+    /** Warms the code of a data shard's leader unless it is warm, and then runs {@code onDone}. */
+    void warmUpNode(Runnable onDone);
+
     /** Returns whether the node is handing over its leaderships before it exits. */
     boolean isStopping();
 }
