@@ -61,6 +61,13 @@ class Channel:
         members = f'"channel":"{self.handle}","firstSequence":{first_sequence},"silences":[{silences}]'
         return f'{{{members},"bodies":[{",".join(bodies)}]}}'
 
+    def get_sent_sequence(self) -> int:
+        return self.last_sequence + len(self.bodies)
+
+    def is_opening(self) -> bool:
+        """Returns whether messages wait for the channel's id."""
+        return self.handle is None and bool(self.bodies) and not self.has_failed()
+
     def has_failed(self) -> bool:
         return self.error is not None and not self.error.retryable
 

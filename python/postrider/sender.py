@@ -16,6 +16,7 @@ from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
 _MIN_STALL_SECONDS = 0.1
+_MAX_SEQUENCE = (1 << 53) - 1
 
 
 class Sender:
@@ -188,7 +189,8 @@ class Sender:
 
     def _open_channels(self, pool: ConnectionPool, runs: Runs) -> Any:
         items = [self._identity | {"mailbox": channel.mailbox} for channel in runs]
-        return pool.call_once("POST", "/v1/channels", {}, json.dumps(items))
+        query = {"clientId": self._reporter.client_id} if self._reporter else {}
+        return pool.call_once("POST", "/v1/channels", query, json.dumps(items))
 
     def _send_runs(self, pool: ConnectionPool, runs: Runs) -> Any:
         assert self._reporter
@@ -199,8 +201,11 @@ class Sender:
 
     def _get_sent_sequences(self, channel_ids: list[str]) -> list[int]:
         with self._lock:
-            channels = map(self._channels_by_id.get, channel_ids)
-            return [channel.last_sequence + len(channel.bodies) if channel else 0 for channel in channels]
+            channels = list(map(self._channels_by_id.get, channel_ids))
+            # A query can overtake the response that names a new channel. The owner then waits and asks again.
+            is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
+            unknown_sequence = _MAX_SEQUENCE if is_opening else 0
+            return [channel.get_sent_sequence() if channel else unknown_sequence for channel in channels]
 
     def _post_items(self, pool: ConnectionPool, runs: Runs, post: Callable[[ConnectionPool, Runs], Any]) -> None:
         if not runs or self._is_closed:
@@ -215,8 +220,8 @@ class Sender:
         with self._lock:
             for (channel, bodies), result in zip(runs.items(), results):
                 channel.apply_result(bodies, result)
-                if channel.has_failed():
-                    self._channels_by_id.pop(channel.id, None)
+                if channel.has_failed() and channel.id:
+                    self._channels_by_id[channel.id] = Channel(channel.mailbox)  # It reports no message.
                 elif not bodies and not isinstance(result, PostriderError) and not self._is_closed:
                     self._channels_by_id[channel.id] = channel
                     if not self._reporter:

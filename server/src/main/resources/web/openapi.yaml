@@ -293,6 +293,7 @@ components:
         mailbox: { type: string }
         site: { type: string, description: The sender's site in traffic statistics. }
         generation: { type: integer, description: A result of /v1/senders. Without it a new generation is allocated. }
+        clientId: { type: string, description: The client that answers queries for this channel. }
     Channel:
       type: object
       required: [channel, lastSequence, generation]

@@ -11,7 +11,7 @@ public final class Channel {
     /** A closed channel remains until its traffic has left the statistics, or for a named sender to keep its numbering. */
     public boolean closed;
 
-    /** The client that sent the last message. An outbox has none. */
+    /** The client that opened it or passed on its last message. An outbox has none. */
     public @Nullable ClientId client;
 
     /** Set when the channel is added. */

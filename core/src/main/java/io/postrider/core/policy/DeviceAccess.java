@@ -3,6 +3,7 @@ package io.postrider.core.policy;
 import io.postrider.core.name.Glob;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.DeviceToken;
@@ -22,8 +23,8 @@ public final class DeviceAccess {
         UnaryOperator<String> resolve =
                 owner -> owner.isEmpty() || principal.role() == Role.DEVICE ? principal.getName() : owner;
         return switch (operation) {
-            case Operation.OpenChannel(SenderIdentity sender) ->
-                new Operation.OpenChannel(sender.withOwner(resolve.apply(sender.owner())));
+            case Operation.OpenChannel(SenderIdentity sender, ClientId client) ->
+                new Operation.OpenChannel(sender.withOwner(resolve.apply(sender.owner())), client);
             case Operation.GetChannel(SenderIdentity sender) ->
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())));
             case Operation.CloseChannel(int channelId, String owner) ->

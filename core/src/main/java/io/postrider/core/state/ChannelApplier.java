@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class ChannelApplier {
     private ChannelApplier() {}
 
-    static OperationResult openChannel(Mailbox mailbox, SenderIdentity sender, Interner interner) {
+    static OperationResult openChannel(Mailbox mailbox, Operation.OpenChannel open, Interner interner) {
+        SenderIdentity sender = open.sender();
         Channel channel = mailbox.channels.findBySender(sender);
         boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender);
         Failure refusal = channel == null || isTakeover ? null : checkReopening(channel.sender.identity(), sender);
@@ -35,6 +36,10 @@ final class ChannelApplier {
             }
             channel = new Channel(++mailbox.lastChannelId, interner.internSender(sender), lastSequence);
             mailbox.putChannel(channel);
+        }
+        if (open.client() != null) {
+            channel.client = interner.internClient(open.client());
+            mailbox.recordChannelChange(channel.id);
         }
         return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
     }

@@ -67,7 +67,7 @@ final class OperationApplier {
             return new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox.name + "' is being deleted");
         }
         return switch (operation) {
-            case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open.sender(), state.interner);
+            case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open, state.interner);
             case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups());
             case Operation.ReplaceGroup replace ->

@@ -32,7 +32,7 @@ public final class Locator {
     }
 
     /** Asks the directory, bypassing the cache. */
-    Cancellable lookUpName(String name, Consumer<DirectoryResponse.NameResult> callback) {
+    public Cancellable lookUpName(String name, Consumer<DirectoryResponse.NameResult> callback) {
         return lookups.addItem(ShardIds.getDirectoryShard(name), new Lookup(name, callback));
     }
 

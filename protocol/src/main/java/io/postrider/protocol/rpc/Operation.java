@@ -21,9 +21,17 @@ public sealed interface Operation {
     /** An operation that changes nothing. */
     sealed interface Read extends Operation {}
 
-    /** Returns {@code ChannelState}. Opening the same identity again returns the same channel. */
+    /**
+     * Returns {@code ChannelState}. Opening the same identity again returns the same channel.
+     *
+     * @param client the client that timers ask from now on, or null to leave that unchanged
+     */
     @Tag(1)
-    record OpenChannel(SenderIdentity sender) implements Operation {}
+    record OpenChannel(SenderIdentity sender, @Nullable ClientId client) implements Operation {
+        public OpenChannel(SenderIdentity sender) {
+            this(sender, null);
+        }
+    }
 
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {

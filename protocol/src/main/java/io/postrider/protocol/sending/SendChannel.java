@@ -18,6 +18,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     /** The last message of any transmission whose outcome will never be known. */
     private long inDoubtSequence;
 
-    /** The client that answers for this channel, once that is determined. An outbox has none. */
+    /** The client that answers for a resumed channel, once that is determined. An outbox has none. */
     private @Nullable ClientId client;
 
     /** Whether the mailbox may not know {@link #client} yet. */
@@ -83,7 +84,6 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         this.context = context;
         this.session = session;
         this.listener = listener;
-        needsRegistration = session != null;
         buffer = new MessageBuffer(context.blocks);
     }
 
@@ -110,8 +110,27 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     static SendChannel open(
             SendContext context, SenderSession session, String mailbox, ClusterAccess.ChannelListener listener) {
         SendChannel channel = new SendChannel(context, session, mailbox, 0, listener);
-        channel.requestChannelId(session.getOpenOperation());
+        context.reporter.addOpeningChannel(channel);
+        channel.startOpening(session);
         return channel;
+    }
+
+    /** The request names the client, whose id needs the shard of its first mailbox. */
+    private void startOpening(SenderSession owner) {
+        MailboxLocation cached = context.locator.getCachedLocation(getName());
+        ClientId id = cached == null ? context.reporter.getId() : context.reporter.getOrCreateId(cached.shardId());
+        if (id != null) {
+            requestChannelId(owner.getOpenOperation(id));
+            return;
+        }
+        pendingStep = context.locator.lookUpName(getName(), result -> {
+            MailboxLocation location = result.location();
+            if (location == null) {
+                retryOrFail(Objects.requireNonNull(result.failure()), () -> startOpening(owner));
+            } else {
+                requestChannelId(owner.getOpenOperation(context.reporter.getOrCreateId(location.shardId())));
+            }
+        });
     }
 
     @Override
@@ -164,6 +183,11 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         return new ChannelKey(getMailboxId(), channelId);
     }
 
+    /** Returns the id of the mailbox that may have opened this channel and awaits its messages, or 0. */
+    long getOpeningMailboxId() {
+        return !buffer.isEmpty() && pendingStep instanceof OperationCall call ? call.getMailboxId() : 0;
+    }
+
     long getLastSentSequence() {
         return acknowledgedSequence + buffer.getMessageCount();
     }
@@ -198,7 +222,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             context.stalls.removeWaitingChannel();
         }
         buffer.clear();
-        if (client != null) {
+        if (client != null || session != null) {
             context.reporter.removeChannel(this);
         }
         if (session != null) {
@@ -253,7 +277,10 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;
         if (needsRegistration) {
-            client = client != null ? client : context.reporter.addChannel(this, getShardId());
+            if (client == null) {
+                client = context.reporter.getOrCreateId(getShardId());
+                context.reporter.addChannel(this);
+            }
             batch.addRegistration(client, getKey());
         }
         for (PendingSilence silence = lastSilence; silence != null; silence = silence.previous()) {
@@ -399,6 +426,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
                 opened = true;
                 channelId = state.channelId();
                 acknowledgedSequence = state.lastSequence();
+                context.reporter.addChannel(this);
                 lastSilence = PendingSilence.renumber(lastSilence, acknowledgedSequence);
                 retryCount = 0;
                 stallReason = null;

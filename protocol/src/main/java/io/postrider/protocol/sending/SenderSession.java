@@ -5,6 +5,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -27,12 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SenderSession {
     private final SendContext context;
-    private final Operation.OpenChannel openOperation;
+    private final SenderIdentity identity;
+    /** Its channels share the instance, which a batch then encodes once. */
+    private Operation.OpenChannel openOperation;
+
     private final Set<SendChannel> channels = new LinkedHashSet<>();
     private volatile boolean fenced;
 
     private SenderSession(SendContext context, SenderIdentity identity) {
         this.context = context;
+        this.identity = identity;
         openOperation = new Operation.OpenChannel(identity);
     }
 
@@ -72,7 +77,7 @@ public final class SenderSession {
     }
 
     public SenderIdentity getIdentity() {
-        return openOperation.sender();
+        return identity;
     }
 
     /** Any thread may call this. */
@@ -117,7 +122,10 @@ public final class SenderSession {
         return new ChannelRelease(context.loop, List.copyOf(channels), onClosed);
     }
 
-    Operation.OpenChannel getOpenOperation() {
+    Operation.OpenChannel getOpenOperation(ClientId client) {
+        if (openOperation.client() == null) {
+            openOperation = new Operation.OpenChannel(identity, client);
+        }
         return openOperation;
     }
 

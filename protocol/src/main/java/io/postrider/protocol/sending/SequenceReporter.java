@@ -10,9 +10,12 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/timers.md. */
@@ -30,6 +33,7 @@ public final class SequenceReporter {
     private final EventLoop loop;
     private final ShardCaller shards;
     private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
+    private final Set<SendChannel> openingChannels = new HashSet<>();
 
     /** The oldest unanswered poll, which keeps the search for a leader going, and the newest. */
     private final List<Cancellable> calls = new ArrayList<>();
@@ -58,8 +62,7 @@ public final class SequenceReporter {
     }
 
     /** The first channel determines the polled shard, so most devices depend on no other shard than their mailbox's. */
-    ClientId addChannel(SendChannel channel, int shardId) {
-        channels.put(channel.getKey(), channel);
+    ClientId getOrCreateId(int shardId) {
         ClientId client = id;
         if (client == null) {
             client = new ClientId(shardId, loop.getRandom().nextLong(), isGateway);
@@ -69,7 +72,22 @@ public final class SequenceReporter {
         return client;
     }
 
+    @Nullable
+    ClientId getId() {
+        return id;
+    }
+
+    void addOpeningChannel(SendChannel channel) {
+        openingChannels.add(channel);
+    }
+
+    void addChannel(SendChannel channel) {
+        openingChannels.remove(channel);
+        channels.put(channel.getKey(), channel);
+    }
+
     void removeChannel(SendChannel channel) {
+        openingChannels.remove(channel);
         channels.remove(channel.getKey(), channel);
     }
 
@@ -105,9 +123,20 @@ public final class SequenceReporter {
 
     private DataRequest.SequenceAnswer answerQuery(DataResponse.SequenceQuery query) {
         List<Long> sequences = new ArrayList<>(query.channels().size());
+        Set<Long> openingMailboxIds = null;
         for (ChannelKey key : query.channels()) {
             SendChannel channel = channels.get(key);
-            sequences.add(channel == null ? 0 : channel.getLastSentSequence());
+            if (channel != null) {
+                sequences.add(channel.getLastSentSequence());
+                continue;
+            }
+            if (openingMailboxIds == null) {
+                openingMailboxIds = openingChannels.stream()
+                        .map(SendChannel::getOpeningMailboxId)
+                        .collect(Collectors.toSet());
+            }
+            // The query can overtake the response that names a new channel. The owner then waits and asks again.
+            sequences.add(openingMailboxIds.contains(key.mailboxId()) ? Long.MAX_VALUE : 0);
         }
         return new DataRequest.SequenceAnswer(query.id(), sequences);
     }

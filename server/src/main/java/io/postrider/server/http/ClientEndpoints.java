@@ -10,6 +10,7 @@ import io.postrider.protocol.rpc.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Lets an HTTP client answer the queries that precede the expiration of timers. */
 final class ClientEndpoints {
@@ -31,7 +32,11 @@ final class ClientEndpoints {
         return key.mailboxId() + "." + key.channelId();
     }
 
-    static ClientId parseClientId(Parameters parameters) {
+    static @Nullable ClientId parseOptionalClientId(Parameters parameters) {
+        return parameters.contains("clientId") ? parseClientId(parameters) : null;
+    }
+
+    private static ClientId parseClientId(Parameters parameters) {
         String[] parts = parameters.getText("clientId").split("\\.", 2);
         try {
             int shardId = Integer.parseInt(parts[0]);

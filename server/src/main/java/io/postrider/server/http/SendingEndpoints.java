@@ -66,10 +66,12 @@ final class SendingEndpoints {
         Arguments.throwIfFailed(DeviceAccess.checkSend(principal, mailbox));
         String site = parameters.getText("site", "").isEmpty() ? "" : gateway.getName(parameters, "site");
         long givenGeneration = parameters.getInteger("generation", 1, Parameters.MAX_INTEGER, 0);
+        ClientId client = ClientEndpoints.parseOptionalClientId(parameters);
         return gateway.runCall("openChannel", parameters.getCallOptions(), call -> {
             LongConsumer open = generation -> {
                 Operation operation = new Operation.OpenChannel(
-                        new SenderIdentity(SenderIdentity.Kind.NAMED, sender, generation, site, principal.getName()));
+                        new SenderIdentity(SenderIdentity.Kind.NAMED, sender, generation, site, principal.getName()),
+                        client);
                 gateway.executeOperation(call, mailbox, 0, operation, (mailboxId, result) -> {
                     OperationResult.ChannelState state = (OperationResult.ChannelState) result;
                     ChannelHandle handle = new ChannelHandle(
@@ -109,7 +111,7 @@ final class SendingEndpoints {
                 parameters.principal().token() == null || handle.isSignedFor(signer, parameters.principal());
         long firstSequence = parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER);
         List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
-        ClientId client = parameters.contains("clientId") ? ClientEndpoints.parseClientId(parameters) : null;
+        ClientId client = ClientEndpoints.parseOptionalClientId(parameters);
         Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
         return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
             AppendCall append = new AppendCall(

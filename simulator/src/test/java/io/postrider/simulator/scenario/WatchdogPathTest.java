@@ -7,7 +7,9 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.ReceivedMessage;
@@ -328,6 +330,47 @@ class WatchdogPathTest {
         assertAlarmsOnlyAfterSilence(1);
     }
 
+    /** The device continues through another client. A lost response keeps the channel's id from that client. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lateFirstMessageOfAChannelRaisesNoAlarm(boolean isResponseLost) {
+        cluster.getHandlers().setBehavior(this::runSharedWatchdog);
+        SenderHistory successor = scenario.openSender(null);
+        startDevice(List.of("rig"));
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> isResponseLost
+                ? type != FrameType.RESPONSE
+                        || !(ResponseFrame.CODEC.decode(frame).response() instanceof DataResponse.Executed)
+                : type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append);
+        scenario.waitUntilAnswered(streams.getFirst());
+        cluster.getNetwork().addFilter(filter);
+        streams.set(0, successor.getStream("rig"));
+        scheduler.runFor(10_000);
+        cluster.getNetwork().removeFilter(filter);
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void channelThatOpensWhileTimersWaitRaisesNoAlarm() {
+        cluster.getHandlers().setBehavior(this::runSharedWatchdog);
+        SenderHistory successor = scenario.openSender(null);
+        startDevice(List.of("rig"));
+        scenario.waitUntilAnswered(streams.getFirst());
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append);
+        cluster.getNetwork().addFilter(filter);
+        device.client.kill();
+        cluster.getNetwork().isolateHost(successor.client.host());
+        streams.set(0, successor.getStream("rig"));
+        scheduler.runFor(2000);
+        cluster.getNetwork().healPartitions();
+        scheduler.runFor(10_000);
+        cluster.getNetwork().removeFilter(filter);
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
     enum Delay {
         FROZEN_DEVICE,
         RESTARTED_DEVICE,
@@ -422,6 +465,14 @@ class WatchdogPathTest {
         scheduler.runFor(TIMEOUT_MS + 300);
         assertThat(alarmCount).isEqualTo(expectedCount);
         scenario.finishAndCheck();
+    }
+
+    private void runSharedWatchdog(Run run) {
+        if (run.getInvocation().message() == null) {
+            runHandler(run);
+        } else {
+            run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
+        }
     }
 
     /** A relay forwards to the rest of its name, and the watchdog has a timer for each sender. */

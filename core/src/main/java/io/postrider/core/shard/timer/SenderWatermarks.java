@@ -27,23 +27,41 @@ final class SenderWatermarks extends WatermarkSource {
 
     @Override
     boolean startQueries(Mailbox mailbox, Round round) {
+        int lastChannelId = mailbox.lastChannelId;
+        int clientCount = queryChannels(round, 0, () -> {
+            // A channel that has opened during a slow round can have older messages than the round.
+            if (!round.isOpen()
+                    || mailbox.lastChannelId == lastChannelId
+                    || queryChannels(round, lastChannelId, round::finishRound) == 0) {
+                round.finishRound();
+            }
+        });
+        round.intervalMs = mailbox.channels.asList().size() / CHANNELS_PER_MS + clientCount / CLIENTS_PER_MS;
+        return clientCount > 0;
+    }
+
+    /** Awaits the channels with ids above {@code afterChannelId}, and returns the number of their clients. */
+    private int queryChannels(Round round, int afterChannelId, Runnable onComplete) {
         Set<ClientId> clients = new HashSet<>();
-        for (Channel channel : mailbox.channels.asList()) {
+        for (Channel channel : round.mailbox.channels.asList()) {
             ClientId client = channel.getLiveClient();
-            if (client != null && round.needsQuery(channel)) {
+            if (client != null && channel.id > afterChannelId && round.needsQuery(channel)) {
                 clients.add(client);
                 round.openQueryCount++;
-                new ChannelWait(round, new ChannelKey(mailbox.id, channel.id), client).querySequence(true);
+                new ChannelWait(round, new ChannelKey(round.mailbox.id, channel.id), client, onComplete)
+                        .querySequence(true);
             }
         }
-        round.intervalMs = mailbox.channels.asList().size() / CHANNELS_PER_MS + clients.size() / CLIENTS_PER_MS;
-        return !clients.isEmpty();
+        return clients.size();
     }
 
     private final class ChannelWait {
         private final Round round;
         private final ChannelKey key;
         private final ClientId client;
+        /** Runs when the round has no open query left. */
+        private final Runnable onComplete;
+
         private long targetSequence = Long.MAX_VALUE;
 
         /** The time for which the client has answered but not delivered, although this shard was not delayed. */
@@ -51,7 +69,8 @@ final class SenderWatermarks extends WatermarkSource {
 
         private boolean awaitsAnswer;
 
-        ChannelWait(Round round, ChannelKey key, ClientId client) {
+        ChannelWait(Round round, ChannelKey key, ClientId client, Runnable onComplete) {
+            this.onComplete = onComplete;
             this.round = round;
             this.key = key;
             this.client = client;
@@ -80,7 +99,7 @@ final class SenderWatermarks extends WatermarkSource {
                     || stalledMs > TimerDriver.MAX_OUTAGE_MS
                     || !round.isOpen()) {
                 if (--round.openQueryCount == 0) {
-                    round.finishRound();
+                    onComplete.run();
                 }
             } else {
                 if (intervalMs == TimerDriver.RETRY_DELAY_MS && !awaitsAnswer) {
