@@ -159,9 +159,9 @@ final class StatusBuilder {
             if (leader == null || leader.report().awaitedIds().stream().anyMatch(reportsByNode::containsKey)) {
                 return false;
             }
-            if (leader.nodeId() == shard.preferredLeaderId()
+            if ((leader.nodeId() == shard.preferredLeaderId() || leader.report().isDelegate())
                     && ShardIds.isDataShard(shard.membership().shardId())) {
-                ledShardCounts.addTo(leader.nodeId(), 1);
+                ledShardCounts.addTo(shard.preferredLeaderId(), 1);
             }
         }
         return topology.getNodes().stream()

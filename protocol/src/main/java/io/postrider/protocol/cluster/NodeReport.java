@@ -40,6 +40,7 @@ public record NodeReport(
      * @param silentIds on the leader, the members that have stopped responding
      * @param awaitedIds on the leader, the nodes that are due to join, leave or lead the shard if they are up
      * @param waitReason why the replica is recovering or has no leader
+     * @param isDelegate whether it leads at the request of the preferred node, whose machine is busy
      */
     public record ReplicaReport(
             int shardId,
@@ -52,5 +53,6 @@ public record NodeReport(
             List<Long> silentIds,
             List<Long> awaitedIds,
             @Nullable String waitReason,
-            boolean isLagging) {}
+            boolean isLagging,
+            boolean isDelegate) {}
 }

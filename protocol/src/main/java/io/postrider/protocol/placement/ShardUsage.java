@@ -8,15 +8,18 @@ final class ShardUsage {
     static final int CPU_PERCENT_PER_MOVE = 10;
 
     private static final long MAX_SAMPLE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long CLAIM_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     final int shardId;
     private long assignmentCount;
     private int cpuPercent;
     private long sampleExpiresAtNs;
+    private long nextClaimNs;
 
     ShardUsage(int shardId, long nowNs) {
         this.shardId = shardId;
         sampleExpiresAtNs = nowNs;
+        nextClaimNs = nowNs;
     }
 
     long getAssignmentCount() {
@@ -37,6 +40,15 @@ final class ShardUsage {
             cpuPercent = sampledPercent;
             sampleExpiresAtNs = nowNs + MAX_SAMPLE_AGE_NS;
         }
+    }
+
+    /** A claim is repeated, because it may be lost and a restart ends it. */
+    boolean tryStartClaim(long nowNs) {
+        if (nowNs - nextClaimNs < 0) {
+            return false;
+        }
+        nextClaimNs = nowNs + CLAIM_INTERVAL_NS;
+        return true;
     }
 
     void recordCreation() {

@@ -149,6 +149,7 @@ public final class TargetResolver {
             liveShardIds.clear();
             openProbeCount = 0;
             for (ShardUsage usage : probed) {
+                claimLeadership(matches, usage);
                 boolean needsLoad = probed.size() > 1 && usage.needsSample(loop.getNanoTime());
                 if (!recordLeader(usage.shardId) || needsLoad || retryCount > 0) {
                     openProbeCount++;
@@ -167,6 +168,16 @@ public final class TargetResolver {
                 chooseShards();
             } else {
                 pendingSteps.add(loop.schedule(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS, this::chooseShards));
+            }
+        }
+
+        /** A node on a busy machine delegates within its site, unless a target names the machine or the node. */
+        private void claimLeadership(TargetShards matches, ShardUsage usage) {
+            NodeInfo owner = matches.ownersByShard.get(usage.shardId);
+            if (owner != null
+                    && (target.machine() != null || target.node() != null)
+                    && usage.tryStartClaim(loop.getNanoTime())) {
+                caller.callNode(owner, usage.shardId, new ClusterRequest.ClaimLeadership(), PROBE_TIMEOUT_MS, _ -> {});
             }
         }
 

@@ -6,7 +6,9 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The data shards that can serve a target in one version of the topology. */
 final class TargetShards {
@@ -18,6 +20,9 @@ final class TargetShards {
 
     /** The shards whose mailboxes are at the target already, including those of secondary nodes. */
     final List<Integer> acceptableIds = new ArrayList<>();
+
+    /** The preferred leaders of {@link #preferredIds}. */
+    final Map<Integer, NodeInfo> ownersByShard = new HashMap<>();
 
     private final TopologySnapshot topology;
     private final Scope scope;
@@ -40,6 +45,9 @@ final class TargetShards {
                 }
                 if (shardIds != preferredIds && isEligible(voter)) {
                     shardIds = isPreferred ? preferredIds : otherIds;
+                    if (isPreferred) {
+                        ownersByShard.put(shardId, getCurrentInfo(voter));
+                    }
                 }
             }
             if (shardIds != null) {
@@ -56,9 +64,13 @@ final class TargetShards {
         if (!scope.target().matchesNode(node) || !isActive(node.id())) {
             return false;
         }
-        // A membership may still describe an earlier process of the node.
+        return scope.includesSecondaries() || !getCurrentInfo(node).isSecondary();
+    }
+
+    /** A membership may still describe an earlier process of the node. */
+    private NodeInfo getCurrentInfo(NodeInfo node) {
         Topology.NodeEntry entry = topology.getNode(node.id());
-        return scope.includesSecondaries() || !(entry == null ? node : entry.info()).isSecondary();
+        return entry == null ? node : entry.info();
     }
 
     private boolean isActive(long nodeId) {

@@ -22,7 +22,7 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, GetTopology _, Relay _ -> Role.DEVICE;
-            case GetNodeReport _, CollectReports _, RecoverReplica _ -> Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
@@ -59,9 +59,10 @@ public sealed interface ClusterRequest extends Request {
     @Tag(76)
     record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
 
-    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. It carries the delay of its commits. */
+    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. It carries the leader's commit delay and load. */
     @Tag(77)
-    record OfferLeadership(long planVersion, int sustainedDelayMs, int highDelayMs) implements ClusterRequest {}
+    record OfferLeadership(long planVersion, int sustainedDelayMs, int highDelayMs, int cpuPercent)
+            implements ClusterRequest {}
 
     /**
      * Announces the sender's address and cluster, and is answered with {@code Discovered}.
@@ -147,6 +148,10 @@ public sealed interface ClusterRequest extends Request {
     /** From a slow leader to a follower. Answered with the {@code CommitLatency} that the shard would have without the leader. */
     @Tag(113)
     record EstimateCommitLatency() implements ClusterRequest {}
+
+    /** Makes the preferred node of the addressed shard lead it even if its machine is busy. Answered with {@code Done}. */
+    @Tag(114)
+    record ClaimLeadership() implements ClusterRequest {}
 
     /** Lists new device tokens, and is answered with {@code Done}. */
     @Tag(120)

@@ -68,6 +68,10 @@ public sealed interface ClusterResponse extends Response {
     @Tag(111)
     record CommitLatency(int latencyMs) implements ClusterResponse {}
 
+    /** Declines an offer of leadership: the preferred node's machine is still busy, so its delegate should keep it. */
+    @Tag(112)
+    record Delegated() implements ClusterResponse {}
+
     @Tag(120)
     record Tokens(List<DeviceToken> tokens) implements ClusterResponse {}
 

@@ -6,6 +6,7 @@ import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.replication.disk.Disk;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 
 /**
  * What the replicas of one event loop run on. Each executor runs its tasks one at a time and in order, off the loop;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
  * @param disk a directory that only this loop's replicas use
  * @param logExecutor writes and syncs the log; every acknowledgement waits for it
  * @param bulkExecutor reads the log, reads and writes snapshots, and preallocates segments; loops may share it
+ * @param cpuPercent gives the recent load of the machine
  */
 public record HostEnvironment(
         NodeInfo node,
@@ -24,4 +26,5 @@ public record HostEnvironment(
         Disk disk,
         Executor logExecutor,
         Executor bulkExecutor,
-        ReplicationSettings settings) {}
+        ReplicationSettings settings,
+        IntSupplier cpuPercent) {}

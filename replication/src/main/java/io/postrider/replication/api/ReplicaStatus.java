@@ -40,6 +40,7 @@ public record ReplicaStatus(
      * @param stallMs for how long it has had entries to store and has stored none, unless its disk is full
      * @param delay how late it acknowledges entries, beyond {@code baseRoundTripMs}
      * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
+     * @param cpuPercent the load of its machine
      */
     public record Follower(
             NodeInfo node,
@@ -48,5 +49,6 @@ public record ReplicaStatus(
             long stallMs,
             int baseRoundTripMs,
             Delay delay,
-            boolean isCaughtUp) {}
+            boolean isCaughtUp,
+            int cpuPercent) {}
 }

@@ -320,7 +320,8 @@ final class ShardReplica implements ConsensusListener {
         return new Message.Health(
                 applier.getAppliedIndex(),
                 !log.isDurablyRecovered(),
-                context.store().isDiskFull());
+                context.store().isDiskFull(),
+                context.environment().cpuPercent().getAsInt());
     }
 
     @Override

@@ -53,6 +53,10 @@ public final class FollowerHealth {
         return reported == null ? 0 : Math.min(matchIndex, reported.appliedIndex());
     }
 
+    int getCpuPercent() {
+        return reported == null ? 0 : reported.cpuPercent();
+    }
+
     /** A member that rejects entries has none to store. */
     void onEntriesRejected() {
         progressNanos = context.getLoop().getNanoTime();
@@ -180,6 +184,13 @@ public final class FollowerHealth {
         long silenceMs = TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - responseNanos);
 
         return new ReplicaStatus.Follower(
-                node, isVoter(), silenceMs, getStallMs(), getBaseRoundTripMs(), delays.getDelay(), isCaughtUp());
+                node,
+                isVoter(),
+                silenceMs,
+                getStallMs(),
+                getBaseRoundTripMs(),
+                delays.getDelay(),
+                isCaughtUp(),
+                getCpuPercent());
     }
 }

@@ -43,8 +43,7 @@ final class LeaderRole {
     private long lastSequence;
     private long highestMatchIndex;
 
-    /** The voter that reached {@code highestMatchIndex} first. */
-    private long fastestNodeId;
+    private final PromptFollower promptFollower = new PromptFollower();
 
     private boolean isFlushScheduled;
     private boolean isHeartbeatDue;
@@ -128,8 +127,10 @@ final class LeaderRole {
             FollowerHealth health = replicator.getHealth();
             if (health.isVoter() && health.getMatchIndex() > highestMatchIndex) {
                 highestMatchIndex = health.getMatchIndex();
-                fastestNodeId = nodeId;
+                promptFollower.onFirstResponse(nodeId, health.getCpuPercent(), getElapsedMicros());
                 deferral.onEntriesSaved(highestMatchIndex);
+            } else if (health.isVoter() && health.getMatchIndex() == highestMatchIndex) {
+                promptFollower.onLaterResponse(nodeId, health.getCpuPercent(), getElapsedMicros());
             }
             advanceCommitIndex();
             sendOrDeferEntries(replicator);
@@ -233,11 +234,10 @@ final class LeaderRole {
         completeConfirmations();
     }
 
-    /** Only the faster of two followers gets each entry at once. */
+    /** Only one of two followers gets each entry at once. */
     private void sendOrDeferEntries(Replicator replicator) {
         boolean isNeededForQuorum = replicators.size() != 2
-                || fastestNodeId == 0
-                || fastestNodeId == replicator.getHealth().getNode().id();
+                || promptFollower.includesNode(replicator.getHealth().getNode().id());
         if (isNeededForQuorum || !replicator.canDeferEntries()) {
             replicator.sendNewEntries();
         } else if (replicator.hasUnsentEntries()) {

@@ -94,6 +94,6 @@ public sealed interface Message {
     @Tag(12)
     record Diverged() implements Message {}
 
-    /** The condition of a follower. */
-    record Health(long appliedIndex, boolean isRecovering, boolean isDiskFull) {}
+    /** The condition of a follower. {@code cpuPercent} is the load of its machine. */
+    record Health(long appliedIndex, boolean isRecovering, boolean isDiskFull, int cpuPercent) {}
 }

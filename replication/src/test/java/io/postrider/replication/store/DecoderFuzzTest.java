@@ -50,7 +50,7 @@ class DecoderFuzzTest {
                                 7,
                                 0,
                                 Incarnations.EMPTY.withNumber(1, 5),
-                                new Message.AppendResponse(2, 1, true, 6, new Message.Health(1, false, false)),
+                                new Message.AppendResponse(2, 1, true, 6, new Message.Health(1, false, false, 0)),
                                 List.of()),
                         new Envelope(
                                 7,

@@ -35,7 +35,15 @@ final class StoreFixture implements EventLoop, Closeable {
         try {
             store = new SegmentStore(
                     new HostEnvironment(
-                            NODE, FailureDomain.MACHINE, this, null, disk, this::execute, this::execute, settings),
+                            NODE,
+                            FailureDomain.MACHINE,
+                            this,
+                            null,
+                            disk,
+                            this::execute,
+                            this::execute,
+                            settings,
+                            () -> 0),
                     cause -> {
                         throw new UncheckedIOException(cause);
                     });

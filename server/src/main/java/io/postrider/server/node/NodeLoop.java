@@ -96,7 +96,8 @@ final class NodeLoop implements HostListener, LoopContext {
                 environment.disk(),
                 environment.logExecutor(),
                 environment.bulkExecutor(),
-                loop.config.settings().replication());
+                loop.config.settings().replication(),
+                () -> loop.config.load().get().busyPercent());
         loop.host = ReplicaHost.open(hostEnvironment, loop);
         environment
                 .network()

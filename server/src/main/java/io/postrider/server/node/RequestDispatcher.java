@@ -111,6 +111,7 @@ final class RequestDispatcher implements Network.Receiver {
                     ClusterRequest.GetCachedPlan _,
                     ClusterRequest.OfferLeadership _,
                     ClusterRequest.EstimateCommitLatency _,
+                    ClusterRequest.ClaimLeadership _,
                     ClusterRequest.RecoverReplica _ -> {
                 ShardSupervisor supervisor = supervisors.get(shardId);
                 if (supervisor == null) {

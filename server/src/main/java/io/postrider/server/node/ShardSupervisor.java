@@ -16,6 +16,7 @@ import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.placement.Delegation;
 import io.postrider.server.node.placement.LeadershipTransfer;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.placement.MembershipReconciler;
@@ -57,12 +58,15 @@ final class ShardSupervisor {
     private final ControllerQuorum controllers;
     private final SlowLeaderCheck slowLeaderCheck;
     private final ReturnBackoff returnBackoff;
+    private final Delegation delegation;
     private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
     private @Nullable ShardPlan plan;
 
     /** Non-null exactly while this replica leads. */
     private @Nullable MembershipReconciler reconciler;
+
+    private @Nullable LeadershipTransfer transfer;
 
     private volatile String waitReason = "starting replicas";
     private Cancellable timer = Cancellable.NONE;
@@ -87,6 +91,7 @@ final class ShardSupervisor {
         heldPings = new HeldPings(eventLoop, replica, this::answerPing);
         slowLeaderCheck = new SlowLeaderCheck(loop, replica);
         returnBackoff = new ReturnBackoff(eventLoop);
+        delegation = new Delegation(loop, replica);
         planAge = new Stopwatch(eventLoop);
         leaderlessAge = new Stopwatch(eventLoop);
         plan = agent.getRegistration().findPlan(replica.getShardId());
@@ -119,7 +124,9 @@ final class ShardSupervisor {
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
         observeLeader();
-
+        if (transfer != null && plan != null) {
+            transfer.delegateIfBusy(plan);
+        }
         if (isPlanReached
                 && waitReason.isEmpty()
                 && replica.isConnected()
@@ -165,7 +172,8 @@ final class ShardSupervisor {
                 NodeInfo.listIds(MembershipReconciler.listSilentNodes(status)),
                 reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
                 status.waitReason(),
-                status.isLagging());
+                status.isLagging(),
+                transfer != null && transfer.isDelegate());
     }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
@@ -181,6 +189,12 @@ final class ShardSupervisor {
                 slowLeaderCheck.estimateCommitLatency(responder);
             }
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
+            case ClusterRequest.ClaimLeadership _ -> {
+                delegation.claimLeadership();
+                responder.accept(Response.DONE);
+            }
+            case ClusterRequest.OfferLeadership offer
+            when delegation.declinesLeadership(offer.cpuPercent()) -> responder.accept(new ClusterResponse.Delegated());
             case ClusterRequest.OfferLeadership offer
             when acceptsLeadership(offer) -> {
                 slowLeaderCheck.recordSubstituteDelay(offer.sustainedDelayMs());
@@ -206,7 +220,7 @@ final class ShardSupervisor {
             responder.accept(shard.createRedirect());
             return;
         }
-        Response response = new Response.Leading(loop.getConfig().cpuPercent().getAsInt());
+        Response response = new Response.Leading(loop.getConfig().load().get().busyPercent());
         if (replica.getIsolationMs() >= MIN_ISOLATION_MS) {
             replica.confirmLeadership(() -> responder.accept(response));
         } else {
@@ -248,9 +262,11 @@ final class ShardSupervisor {
         if (reconciler != null) {
             reconciler.stop();
         }
-        reconciler = shard.isLeader()
-                ? new MembershipReconciler(loop, replica, new LeadershipTransfer(loop, replica, shard, returnBackoff))
-                : null;
+        if (shard.isLeader()) {
+            delegation.endDelegation();
+        }
+        transfer = shard.isLeader() ? new LeadershipTransfer(loop, replica, shard, returnBackoff, delegation) : null;
+        reconciler = transfer == null ? null : new MembershipReconciler(loop, replica, transfer);
         scheduleCheck();
     }
 
@@ -267,7 +283,8 @@ final class ShardSupervisor {
         if (reconciler != null && !replica.getMembership().learners().isEmpty()) {
             return true;
         }
-        return reconciler != null
+        return transfer != null
+                && !transfer.isDelegate()
                 && plan != null
                 && plan.getDesiredLeaderId() != agent.getConfig().node().id()
                 && !plan.desired().isEmpty();

@@ -1,44 +1,70 @@
 package io.postrider.server.process;
 
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.transport.IdleTimeReader;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** Measures how busy all programs keep the CPUs on which this process may run. Thread-safe. */
+/** Measures how busy all programs keep the CPUs on which this process may run. One thread samples, and any may read. */
 final class CpuLoad {
-    private static final long MIN_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SMOOTHING_NS = TimeUnit.SECONDS.toNanos(8);
+
+    /** Below this load nothing depends on who causes it, and finding out is expensive. */
+    private static final int MIN_ATTRIBUTED_PERCENT = 40;
+
+    private static final long NOT_SAMPLED = -1;
+
     private final IdleTimeReader reader;
     private final LongSupplier clock;
+    private final LongSupplier ownTimeSource;
+    private final MovingMean busyPercent = new MovingMean();
+    private final MovingMean foreignPercent = new MovingMean();
 
     private long sampledAtNs;
     private long idleNs;
-    private double busyPercent;
-    private long averagedNs;
+    private long ownTimeNs = NOT_SAMPLED;
+    private volatile MachineLoad load = MachineLoad.IDLE;
 
-    CpuLoad(Path procDirectory, LongSupplier clock) {
+    /** {@code ownTimeSource} gives the CPU time of the node and its workers. */
+    CpuLoad(Path procDirectory, LongSupplier clock, LongSupplier ownTimeSource) {
         reader = new IdleTimeReader(procDirectory);
         this.clock = clock;
+        this.ownTimeSource = ownTimeSource;
         sampledAtNs = clock.getAsLong();
-        idleNs = readMeanIdleNs();
+        idleNs = reader.readIdleNs();
     }
 
-    /** Returns the mean load of the last seconds, which it reuses for 500 ms. It is 0 without {@code /proc}. */
-    synchronized int measureBusyPercent() {
+    /** Returns the mean load of the last seconds. It is 0 without {@code /proc}. */
+    MachineLoad getLoad() {
+        return load;
+    }
+
+    void takeSample() {
         long windowNs = clock.getAsLong() - sampledAtNs;
-        if (windowNs >= MIN_WINDOW_NS) {
-            long previousIdleNs = idleNs;
-            idleNs = readMeanIdleNs();
-            sampledAtNs += windowNs;
-            int sample = idleNs == 0 ? 0 : Math.clamp(100 - 100 * (idleNs - previousIdleNs) / windowNs, 0, 100);
-            averagedNs = Math.min(averagedNs, SMOOTHING_NS) + windowNs;
-            busyPercent += (sample - busyPercent) * windowNs / averagedNs;
-        }
-        return (int) Math.round(busyPercent);
+        double percentPerNs = 100.0 / windowNs / Math.max(1, reader.getCpuCount());
+        long previousIdleNs = idleNs;
+        long previousOwnTimeNs = ownTimeNs;
+        sampledAtNs += windowNs;
+        idleNs = reader.readIdleNs();
+        double busySample = idleNs == 0 ? 0 : 100 - (idleNs - previousIdleNs) * percentPerNs;
+        ownTimeNs = busySample < MIN_ATTRIBUTED_PERCENT ? NOT_SAMPLED : ownTimeSource.getAsLong();
+        // The own time falls when a worker ends.
+        boolean isAttributed = previousOwnTimeNs != NOT_SAMPLED && ownTimeNs >= previousOwnTimeNs;
+        double foreignSample = isAttributed ? busySample - (ownTimeNs - previousOwnTimeNs) * percentPerNs : 0;
+        load = new MachineLoad(
+                busyPercent.addSample(busySample, windowNs), foreignPercent.addSample(foreignSample, windowNs));
     }
 
-    private long readMeanIdleNs() {
-        return reader.readIdleNs() / Math.max(1, reader.getCpuCount());
+    private static final class MovingMean {
+        private double mean;
+        private long averagedNs;
+
+        /** Returns the new mean. */
+        int addSample(double percent, long windowNs) {
+            averagedNs = Math.min(averagedNs, SMOOTHING_NS) + windowNs;
+            mean += (Math.clamp(percent, 0, 100) - mean) * windowNs / averagedNs;
+            return (int) Math.round(mean);
+        }
     }
 }

@@ -47,7 +47,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodePageAllocator pages;
     private final Transport transport;
     private final NodeRuntime runtime;
-    private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime);
+    private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime, ProcessTreeTime::readCpuTimeNs);
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 
@@ -83,7 +83,7 @@ final class NodeProcess implements NodeMonitor {
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 settings.fitToHeap(Runtime.getRuntime().maxMemory()
                         / directory.getIdentity().loopCount()),
-                cpuLoad::measureBusyPercent);
+                cpuLoad::getLoad);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         NodeWarmUp warmUp = new NodeWarmUp(transport.getLoop(self.loopCount() - 1), self);
         runtime = new NodeRuntime(config, createEnvironments(self, scripts, warmUp), ServiceFactory.DEFAULT);
@@ -145,8 +145,7 @@ final class NodeProcess implements NodeMonitor {
         while (true) {
             Thread.sleep(Duration.ofSeconds(2));
             heapExpansion.updateFreeRatio();
-            // Bounds the window of the next measurement.
-            cpuLoad.measureBusyPercent();
+            cpuLoad.takeSample();
             String reason = runtime.getWaitReason();
             if (!reason.equals(loggedReason)) {
                 LOGGER.info("{}", reason.isEmpty() ? "Serving" : "Waiting: " + reason);

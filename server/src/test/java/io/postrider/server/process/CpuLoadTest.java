@@ -2,6 +2,7 @@ package io.postrider.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.server.node.config.MachineLoad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,31 +14,52 @@ class CpuLoadTest {
     Path directory;
 
     private long nowMs;
+    private long ownTimeMs;
 
     @Test
     void measuresOnlyTheAllowedCpus() throws IOException {
         Files.createDirectory(directory.resolve("self"));
         Files.writeString(directory.resolve("self/status"), "Cpus_allowed:\td\nCpus_allowed_list:\t0,2-3\n");
         writeIdleTicks(1000, 1000, 1000, 1000);
-        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000);
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
         nowMs = 1000;
         writeIdleTicks(1010, 1100, 1020, 1045);
-        assertThat(load.measureBusyPercent()).isEqualTo(75);
-        nowMs = 1499;
-        assertThat(load.measureBusyPercent()).isEqualTo(75);
+        load.takeSample();
+        assertThat(load.getLoad().busyPercent()).isEqualTo(75);
         nowMs = 1500;
-        assertThat(load.measureBusyPercent()).isEqualTo(83);
+        load.takeSample();
+        assertThat(load.getLoad().busyPercent()).isEqualTo(83);
         for (nowMs = 2000; nowMs < 40_000; nowMs += 2000) {
-            load.measureBusyPercent();
+            load.takeSample();
         }
-        assertThat(load.measureBusyPercent()).isEqualTo(100);
+        assertThat(load.getLoad().busyPercent()).isEqualTo(100);
+    }
+
+    @Test
+    void attributesTheLoadOnlyFromTwoSamplesOfTheSameProcesses() throws IOException {
+        Files.createDirectory(directory.resolve("self"));
+        Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0-1\n");
+        writeIdleTicks(1000, 1000);
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
+        // The samples are 0, 70, 50, 0 and 90.
+        assertThat(sampleLoad(load, 5000)).isEqualTo(new MachineLoad(100, 0));
+        assertThat(sampleLoad(load, 6200)).isEqualTo(new MachineLoad(100, 35));
+        assertThat(sampleLoad(load, 8200)).isEqualTo(new MachineLoad(100, 40));
+        assertThat(sampleLoad(load, 7000)).isEqualTo(new MachineLoad(100, 30));
+        assertThat(sampleLoad(load, 7400)).isEqualTo(new MachineLoad(100, 42));
     }
 
     @Test
     void reportsNoLoadWithoutProcFiles() {
-        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000);
-        nowMs = 1000;
-        assertThat(load.measureBusyPercent()).isZero();
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
+        assertThat(sampleLoad(load, 0)).isEqualTo(MachineLoad.IDLE);
+    }
+
+    private MachineLoad sampleLoad(CpuLoad load, long newOwnTimeMs) {
+        nowMs += 2000;
+        ownTimeMs = newOwnTimeMs;
+        load.takeSample();
+        return load.getLoad();
     }
 
     private void writeIdleTicks(int... tickCounts) throws IOException {

@@ -1,6 +1,7 @@
 package io.postrider.simulator.harness;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedDisk;
@@ -26,7 +27,7 @@ public final class SimulatedMachine {
     private final String site;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private long maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
-    private int cpuPercent;
+    private MachineLoad load = MachineLoad.IDLE;
     private int createdNodeCount;
     private int remainingCrashPoints;
     private Runnable crash = () -> {};
@@ -84,13 +85,13 @@ public final class SimulatedMachine {
         return nodes;
     }
 
-    int getCpuPercent() {
-        return cpuPercent;
+    MachineLoad getLoad() {
+        return load;
     }
 
     /** Sets the load that the nodes report. It does not slow them. */
-    public void setCpuPercent(int cpuPercent) {
-        this.cpuPercent = cpuPercent;
+    public void setLoad(MachineLoad load) {
+        this.load = load;
     }
 
     long getMaxDiskLatencyNanos() {
@@ -199,6 +200,7 @@ public final class SimulatedMachine {
     /** Ends every fault of this machine other than the loss of data. */
     public void removeFaults() {
         remainingCrashPoints = 0;
+        load = MachineLoad.IDLE;
         maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
         host.setWallClockOffsetMs(0);
         getDisks().forEach(SimulatedDisk::removeFaults);

@@ -142,7 +142,7 @@ public final class SimulatedNode {
                 cluster.failureDomain,
                 new RequestValidator(spec.limits(), false),
                 spec.settings(),
-                machine::getCpuPercent);
+                machine::getLoad);
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {
             @Override
             public ShardService decorateService(int shardId, ShardService service) {

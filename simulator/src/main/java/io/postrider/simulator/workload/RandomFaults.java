@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Membership;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.simulator.environment.Scheduler;
@@ -98,6 +99,11 @@ public final class RandomFaults implements ClusterObserver {
                 machine -> injectFault(
                         () -> machine.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS),
                         () -> machine.setMaxDiskLatencyNanos(SimulatedMachine.NORMAL_DISK_LATENCY_NANOS)));
+        addFault(
+                "busy machine",
+                3,
+                machine -> injectFault(
+                        () -> machine.setLoad(new MachineLoad(90, 60)), () -> machine.setLoad(MachineLoad.IDLE)));
         addFault("full disk", 2, this::fillDisk);
         addFault("full heap", 2, machine -> fillHeap(scheduler.drawElement(machine.getNodes())));
         addFault("new machine", 1, _ -> addMachine());

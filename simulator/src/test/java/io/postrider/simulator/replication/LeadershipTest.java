@@ -6,6 +6,8 @@ import io.postrider.replication.api.ReplicationSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failover, transfer and commit latency in simulated time. The first node leads at the start. */
 class LeadershipTest {
@@ -35,6 +37,25 @@ class LeadershipTest {
         assertThat(frameCount[0]).isEqualTo(64);
         first.process.pause();
         assertThat(cluster.tryCommitEntry(0, 1900)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void followerOnTheBusierMachineGetsFewerFrames(int busyIndex) {
+        ReplicaNode busy = cluster.nodes.get(busyIndex);
+        busy.cpuPercent = 60;
+        int[] frameCounts = new int[2];
+        cluster.network.addFilter((source, destination, _, _, _) -> {
+            if (source.getNodeId() == first.info.id()) {
+                frameCounts[destination.getNodeId() == busy.info.id() ? 0 : 1]++;
+            }
+            return true;
+        });
+        for (int index = 0; index < 500; index++) {
+            cluster.proposeEntry(0, 20, null);
+            cluster.scheduler.runFor(10);
+        }
+        assertThat(frameCounts[0]).isLessThan(frameCounts[1] / 3);
     }
 
     @Test

@@ -28,6 +28,7 @@ final class ReplicaNode implements HostListener {
     final NodeInfo info;
     final Host machine;
     final Map<Integer, DigestStateMachine> shards = new TreeMap<>();
+    int cpuPercent;
     SimulatedDisk disk;
     SimulatedProcess process;
     ReplicaHost host;
@@ -75,7 +76,8 @@ final class ReplicaNode implements HostListener {
                 readDelayMs == 0
                         ? bulkExecutor
                         : task -> cluster.scheduler.scheduleMs(readDelayMs, () -> bulkExecutor.execute(task)),
-                cluster.settings);
+                cluster.settings,
+                () -> cpuPercent);
         try {
             host = ReplicaHost.open(environment, this);
         } catch (IOException exception) {

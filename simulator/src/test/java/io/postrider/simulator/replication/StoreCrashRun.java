@@ -180,7 +180,8 @@ final class StoreCrashRun {
                 storeDisk,
                 new SimulatedExecutor(process, () -> logDelayNanos),
                 new SimulatedExecutor(process, () -> bulkDelayNanos),
-                ReplicationSettings.TINY);
+                ReplicationSettings.TINY,
+                () -> 0);
         SegmentStore store = new SegmentStore(environment, cause -> {
             throw new UncheckedIOException(cause);
         });

@@ -8,6 +8,7 @@ import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
@@ -157,7 +158,7 @@ class DestinationTest {
 
     private void setCpuPercents(int... percents) {
         for (int index = 0; index < percents.length; index++) {
-            labMachines.get(index).setCpuPercent(percents[index]);
+            labMachines.get(index).setLoad(new MachineLoad(percents[index], 0));
         }
     }
 

@@ -5,13 +5,13 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.topology.FailureDomain;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a node is told when it starts.
  *
  * @param seeds addresses with node id 0; every node of a cluster must have the same set
- * @param cpuPercent gives any thread the recent load of the node's machine
+ * @param load gives any thread the recent load of the node's machine
  */
 public record NodeConfig(
         NodeInfo node,
@@ -20,4 +20,4 @@ public record NodeConfig(
         FailureDomain failureDomain,
         RequestValidator validator,
         NodeSettings settings,
-        IntSupplier cpuPercent) {}
+        Supplier<MachineLoad> load) {}

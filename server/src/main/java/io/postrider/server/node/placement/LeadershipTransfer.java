@@ -5,6 +5,7 @@ import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
@@ -18,11 +19,12 @@ import io.postrider.server.node.support.Stopwatch;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** For one term of a shard's leader, returns leadership to the preferred node once that has kept up for long enough. */
+/** For one term of a shard's leader, hands leadership to a delegate, or to the preferred node once that has kept up for long enough. */
 public final class LeadershipTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
 
@@ -41,10 +43,13 @@ public final class LeadershipTransfer {
     /** A pause of this length restarts the wait of a node that has failed repeatedly. */
     private static final int MIN_PAUSE_MS = 100;
 
+    private static final int DELEGATE_OFFER_INTERVAL_MS = 1000;
+
     private final LoopContext loop;
     private final Replica replica;
     private final HostedShard shard;
     private final ReturnBackoff backoff;
+    private final Delegation delegation;
     private @Nullable Stopwatch caughtUpAge;
     private @Nullable Cancellable pendingOffer;
     private final Stopwatch termAge;
@@ -52,8 +57,11 @@ public final class LeadershipTransfer {
     private long targetId;
     private long warmUpMs;
     private int transferCount;
+    private boolean isDelegate;
 
-    public LeadershipTransfer(LoopContext loop, Replica replica, HostedShard shard, ReturnBackoff backoff) {
+    public LeadershipTransfer(
+            LoopContext loop, Replica replica, HostedShard shard, ReturnBackoff backoff, Delegation delegation) {
+        this.delegation = delegation;
         this.backoff = backoff;
         this.loop = loop;
         this.replica = replica;
@@ -78,6 +86,19 @@ public final class LeadershipTransfer {
             pendingOffer = null;
         }
         caughtUpAge = null;
+        isDelegate = false;
+    }
+
+    /** Returns whether the preferred node has declined the latest offer because its machine is busy. */
+    public boolean isDelegate() {
+        return isDelegate;
+    }
+
+    public void delegateIfBusy(ShardPlan plan) {
+        NodeInfo target = pendingOffer == null ? delegation.findDelegate(plan) : null;
+        if (target != null) {
+            offerLeadership(target, plan, false, () -> true, () -> delegation.tryStartDelegation(plan));
+        }
     }
 
     void returnLeadership(ShardPlan plan, ReplicaStatus status) {
@@ -90,7 +111,9 @@ public final class LeadershipTransfer {
         if (target != null && isUnfit(target, ownDelay)) {
             target = null;
         }
-        if (target == null || targetId != plan.getDesiredLeaderId()) {
+        boolean isPreferred =
+                plan.getDesiredLeaderId() == loop.getConfig().node().id();
+        if ((target == null && !isPreferred) || targetId != plan.getDesiredLeaderId()) {
             targetId = plan.getDesiredLeaderId();
             stop();
         }
@@ -106,11 +129,13 @@ public final class LeadershipTransfer {
                     isBusy ? loop.getConfig().settings().warmUpMs() : 0);
         }
         // The first offer makes the node compile the handlers during the warm-up.
-        if (pendingOffer == null && (isFirstOffer || isTargetWarm())) {
+        if (pendingOffer == null && (isFirstOffer || isDelegate || isTargetWarm())) {
             offerLeadership(
                     loop.getAddresses().resolveNode(target.node()),
-                    new ClusterRequest.OfferLeadership(plan.version(), ownDelay.sustainedMs(), ownDelay.highMs()),
-                    isFirstOffer && warmUpMs <= ShardService.HANDOVER_MS);
+                    plan,
+                    isFirstOffer && warmUpMs <= ShardService.HANDOVER_MS,
+                    this::isTargetWarm,
+                    () -> true);
         }
     }
 
@@ -134,14 +159,29 @@ public final class LeadershipTransfer {
     }
 
     /** With {@code startsHandover}, this leader commits its runs while the target starts its worker. */
-    private void offerLeadership(NodeInfo target, ClusterRequest.OfferLeadership offer, boolean startsHandover) {
+    private void offerLeadership(
+            NodeInfo target,
+            ShardPlan plan,
+            boolean startsHandover,
+            BooleanSupplier isDue,
+            BooleanSupplier confirmTransfer) {
+        Delay delay = SlowLeaderCheck.getCommitDelay(loop, replica.getStatus());
+        ClusterRequest offer = new ClusterRequest.OfferLeadership(
+                plan.version(),
+                delay.sustainedMs(),
+                delay.highMs(),
+                loop.getConfig().load().get().busyPercent());
         Router router = loop.getRouter();
         Stopwatch offerAge = new Stopwatch(router.getLoop());
         if (startsHandover) {
             shard.prepareHandover();
         }
         pendingOffer = router.callNode(target, replica.getShardId(), offer, OFFER_TIMEOUT_MS, response -> {
-            if (!(response instanceof Response.Done) || !isTargetWarm()) {
+            isDelegate = response instanceof ClusterResponse.Delegated;
+            if (isDelegate) {
+                pendingOffer = router.getLoop()
+                        .schedule(DELEGATE_OFFER_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> pendingOffer = null);
+            } else if (!(response instanceof Response.Done) || !isDue.getAsBoolean()) {
                 scheduleNextOffer();
             } else if (isRateAbove(MIN_HANDOVER_MESSAGES_PER_SECOND)) {
                 long delayMs = ShardService.HANDOVER_MS;
@@ -150,16 +190,17 @@ public final class LeadershipTransfer {
                 } else {
                     shard.prepareHandover();
                 }
-                pendingOffer = router.getLoop().schedule(delayMs, TimeUnit.MILLISECONDS, () -> startTransfer(target));
+                pendingOffer = router.getLoop()
+                        .schedule(delayMs, TimeUnit.MILLISECONDS, () -> startTransfer(target, confirmTransfer));
             } else {
-                startTransfer(target);
+                startTransfer(target, confirmTransfer);
             }
         });
     }
 
-    private void startTransfer(NodeInfo target) {
+    private void startTransfer(NodeInfo target, BooleanSupplier confirmTransfer) {
         scheduleNextOffer();
-        if (replica.transferLeadership(target.id())) {
+        if (confirmTransfer.getAsBoolean() && replica.transferLeadership(target.id())) {
             transferCount++;
             LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
         }

@@ -81,7 +81,7 @@ public final class MembershipReconciler {
         Membership membership = replica.getMembership();
         List<Long> nodeIds = new ArrayList<>(NodeInfo.listIds(plan.desired()));
         nodeIds.removeAll(NodeInfo.listIds(membership.voters()));
-        if (plan.getDesiredLeaderId() != config.node().id()) {
+        if (plan.getDesiredLeaderId() != config.node().id() && !transfer.isDelegate()) {
             nodeIds.add(plan.getDesiredLeaderId());
         }
         if (!membership.learners().isEmpty()
