@@ -143,7 +143,8 @@ public final class OutgoingMove {
             departIfDrained();
             return;
         }
-        long remainingBytes = transfer.estimateRemainingBytes() + proposedBytes;
+        // A wait for a gap ends with a proposed batch, and another round for that batch would miss the gap.
+        long remainingBytes = transfer.estimateRemainingBytes() + (hasAwaitedGap ? 0 : proposedBytes);
         int chunkBytes = leadership.context.settings().chunkBytes();
         // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
         boolean isRemainderSmall = remainingBytes
