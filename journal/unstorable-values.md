@@ -19,5 +19,17 @@ Built-in objects and `ctx` are stored as constants, because no scan can exclude 
 ## A failure
 
 A `Proxy` in the prototype chain of typed arrays observed new named properties. The guess that element stores ignore that chain was
-wrong, and was not measured before `7cdbd53`: the worker's cost per message rose from 370 to 1,250 ns in `peer`. `4f851f5` probes
-the names in the source text instead, so a computed name on an array above 1,024 elements is still lost.
+wrong, and was not measured before `7cdbd53`: the worker's cost per message rose from 370 to 1,250 ns in `peer`. `4f851f5` probed
+the names in the source text instead, which lost a computed name on an array above 1,024 elements.
+
+## Named properties of typed arrays
+
+| Way to find them | Cost, one run on a busy host |
+|---|---|
+| `Object.keys` | 17 ns per element up to 4,000 elements, and 66 to 69 ns at a million |
+| The length of `Object.values` | 3 ns per integer, and 21 to 64 ns per float. Used up to 1,024 elements, and in briefcases of one value. |
+| `Object.keys` after `transfer()` has detached the buffer | 1.5 us for 10 MB. Used for longer arrays, after their pages are stored. |
+
+A detached view cannot be encoded again. If it has a property, the worker therefore drops the slot, and the shard repeats the runs; that
+code then always counts the values. Allowing named properties on all types in the differential test found two more differences after a
+reload: a frozen `DataView` became only non-extensible, and V8 seals a typed array's properties before `Object.seal` throws.

@@ -103,7 +103,7 @@ class JavaScriptReloadTest {
                 const isBinary = ArrayBuffer.isView(value);
                 const members = isBinary ? [[value.byteOffset, value.buffer]] : value instanceof ArrayBuffer ? [[value.byteLength, new Uint8Array(value.slice(0, 16)).join()]]
                   : value instanceof Map || value instanceof Set ? [...value.entries()] : value instanceof Date ? [[+value]] : Object.entries(value);
-                return [value.constructor?.name, Object.isExtensible(value), !isBinary && Object.isSealed(value), !isBinary && Object.isFrozen(value), members.length]
+                return [value.constructor?.name, Object.isExtensible(value), Object.isSealed(value), Object.isFrozen(value), value.k1 === undefined, members.length]
                   + '(' + [...members.slice(0, 4), ...members.slice(4).slice(-3)].flat().map((member) => this.describeValue(member, ids)) + ')';
               },
               createBriefcase: () => ({ trace: '', state: { slot0: {}, slot1: [] } }),
@@ -146,6 +146,9 @@ class JavaScriptReloadTest {
             Object.assign(new Date(0), { extra: 2 })                  | value.extra
             Object.assign(new Uint8Array(1), { extra: 2 })            | value.extra
             Object.assign(new Float64Array(5000), { extra: 2 })       | value.extra
+            Object.assign(new Uint8Array(2000), { ['ex' + 'tra']: 2 }) | value['ex' + 'tra']
+            Object.assign(new Float64Array(5000), { ['ex' + 'tra']: 2 }) | value['ex' + 'tra']
+            Object.freeze(Object.assign(new DataView(new ArrayBuffer(1)), { k: 1 })) | Object.isFrozen(value)
             Object.defineProperty([], 'hidden', { value: 1 })         | value.hidden
             Object.defineProperty(new Map(), 'hidden', { value: 1 })  | value.hidden
             Object.defineProperty(new Set(), 'hidden', { value: 1 })  | value.hidden
@@ -198,6 +201,20 @@ class JavaScriptReloadTest {
             }
         }
         ReloadComparison.compareSchedules(definition, List.of(0, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new Uint8Array(2000)", "new Float64Array(5000)", "this.table.subarray(1)"})
+    void typedArrayKeepsItsElementsAndAPropertyWithAComputedName(String expression) {
+        GroupDefinition definition = defineGroup("""
+                { table: new Float64Array(5000), onMessage({ body }, { briefcase }) {
+                  const array = (briefcase.array ??= %s), tail = (briefcase.tail ??= array.subarray(1));
+                  if (typeof body === 'string') array[body] = briefcase.shared ??= {};
+                  else if (array.buffer !== this.table.buffer) tail[0] += body;
+                  briefcase.result = [array[1] || 6, Object.keys(array).at(-1), array[Object.keys(array).at(-1)] === briefcase.shared].join();
+                } }""".formatted(expression));
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2, "unit", 3, 0)))
+                .contains("'6,unit,true'");
     }
 
     @ParameterizedTest
@@ -258,12 +275,7 @@ class JavaScriptReloadTest {
             return operands + target + " = " + EXPRESSIONS.get(random.nextInt(EXPRESSIONS.size()));
         }
         String operation = OPERATIONS.get(random.nextInt(OPERATIONS.size()));
-        // A commit refuses the other properties of a built-in type.
-        String condition = operation.startsWith("a[n]") ? " || Array.isArray(a) || a.BYTES_PER_ELEMENT" : "";
-        String guard = operation.matches("a(\\.child|\\[).*")
-                ? "if (Object.prototype.toString.call(a) === '[object Object]'" + condition + ") "
-                : "";
-        return operands + guard + "result = " + operation;
+        return operands + "result = " + operation;
     }
 
     private static GroupDefinition defineGroup(String source) {

@@ -22,6 +22,8 @@ public final class TestGroup implements AutoCloseable {
     private GroupDefinition definition;
     private BriefcaseChange committed;
     private boolean loaded;
+    /** A worker asks once for runs to be repeated, when their code first adds a property to a long typed array. */
+    private int evictionCount;
 
     public TestGroup(String source) {
         this(Fixtures.defineGroup(source));
@@ -115,6 +117,12 @@ public final class TestGroup implements AutoCloseable {
         Fixtures.runBatch(worker, batch);
         assertThat(batch.results).hasSize(1);
         TaskResult result = batch.results.getFirst();
+        if (result instanceof TaskResult.Evicted && evictionCount++ == 0) {
+            batch.results.clear();
+            batch.loads.clear();
+            loaded = false;
+            return runBatch(batch);
+        }
         loaded = result instanceof TaskResult.Committed;
         if (result instanceof TaskResult.Committed commit && commit.briefcase() != null) {
             applyChange(commit.briefcase());

@@ -51,6 +51,13 @@ final class LocalEngine implements AutoCloseable {
 
     /** Runs a batch that has one load and one task that must commit. */
     TaskResult runBatch(NodeInfo node, WorkBatch batch) {
+        TaskResult result = submitBatch(node, batch);
+        // A worker may ask for the same run again, as it would ask a shard.
+        return result instanceof TaskResult.Evicted ? submitBatch(node, batch) : result;
+    }
+
+    private TaskResult submitBatch(NodeInfo node, WorkBatch batch) {
+        batch.results.clear();
         return callOnLoop(
                 callback -> workers.computeIfAbsent(node, _ -> getEngine(node).openWorker(false))
                         .submit(batch, () -> callback.accept(batch.results.getFirst())));

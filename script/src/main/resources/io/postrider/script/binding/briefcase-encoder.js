@@ -1,6 +1,6 @@
 import { isPooled } from './byte-pool.js';
 import { Encoder, InvalidValue } from './encoder.js';
-import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, Integrity, Tag } from './format.js';
+import { Attribute, BINARY_TYPES, describeValue, ERROR_TYPES, hasTypedElements, Integrity, Tag } from './format.js';
 import { builtInObjects, opaqueObjects } from './intrinsics.js';
 import { irregularObjects } from './irregular-objects.js';
 import { parseIndex } from './traps.js';
@@ -13,9 +13,6 @@ const PRIVATE_FIELDS = Symbol.for('postrider.private');
 const MAX_HIDDEN_ERROR_KEYS = 31;
 const setStack = Object.getOwnPropertyDescriptor(new Error(), 'stack')?.set;
 
-/** Listing the keys of a typed array creates a string for each element. */
-const MAX_LISTED_VIEW_LENGTH = 1024;
-
 const BUILT_IN_PROTOTYPES = new Set([
   null,
   ...[Object, Array, Map, Set, Date, ...BINARY_TYPES, ...ERROR_TYPES].map((type) => type.prototype),
@@ -24,7 +21,7 @@ const BUILT_IN_PROTOTYPES = new Set([
 /** @type {(object: object) => number} */
 export function getIntegrity(object) {
   if (Object.isExtensible(object)) return Integrity.EXTENSIBLE;
-  if (ArrayBuffer.isView(object) || !Object.isSealed(object)) return Integrity.NON_EXTENSIBLE;
+  if (hasTypedElements(object) || !Object.isSealed(object)) return Integrity.NON_EXTENSIBLE;
   const hasWritableLength = Array.isArray(object) && Object.getOwnPropertyDescriptor(object, 'length')?.writable;
   return Object.isFrozen(object) && !hasWritableLength ? Integrity.FROZEN : Integrity.SEALED;
 }
@@ -142,26 +139,19 @@ export class BriefcaseEncoder extends Encoder {
     });
   }
 
-  /**
-   * For a long typed array, only the names in the source text are tried. A Proxy in the prototype chain could observe all
-   * assignments, but V8 then runs every element store in its runtime. See journal/peer-throughput.md.
-   * @param {object} array @param {object} base
-   */
-  mayHaveNamedProperty(array, base) {
-    if (Reflect.get(array, 'length') <= MAX_LISTED_VIEW_LENGTH) return true;
-    if (irregularObjects.has(array) || Object.getPrototypeOf(array) !== base) return true;
-    const { code } = this.definition;
-    code.names ??= [...new Set(code.source.match(/(?!\d)[\w$\u0080-\uffff]+/g))];
-    return code.names.some((name) => Object.hasOwn(array, name));
+  /** Listing the keys of a typed array would create a string for each element. @param {any} array */
+  hasNamedProperty(array) {
+    this.checkSize(array.byteLength);
+    return Object.values(array).length > array.length;
   }
 
   /** Returns the keys that the content of `object` omits. @param {object} object @param {object | null} base */
   listNamedKeys(object, base) {
     if (base === Object.prototype || base === null) return [];
     const isTypedArray = ArrayBuffer.isView(object) && base !== DataView.prototype;
-
     if (object instanceof Error) return [];
-    if (isTypedArray && !this.mayHaveNamedProperty(object, base)) return [];
+    const isPlainTypedArray = isTypedArray && !irregularObjects.has(object) && Object.getPrototypeOf(object) === base;
+    if (isPlainTypedArray && !this.hasNamedProperty(object)) return [];
     const keys = Object.keys(object);
     return isTypedArray || Array.isArray(object)
       ? keys.slice(keys.findLastIndex((key) => parseIndex(key) >= 0) + 1)

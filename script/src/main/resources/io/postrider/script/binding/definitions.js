@@ -63,8 +63,10 @@ export class Code {
   object = null;
   /** @type {(Function | undefined)[]} */
   handlers = [];
-  /** @type {string[] | null} The identifiers and words of the source text, once a commit has needed them. */
-  names = null;
+  /** Whether a commit has found a named property on a long typed array. */
+  addsPropertiesToTypedArrays = false;
+  /** @type {Set<unknown>} The buffers of the modules, which outlast a briefcase's views of them. */
+  moduleBuffers = new Set();
   readsSender = true;
   /** @type {BodyReader | null} Null if onMessage may read the whole body. */
   bodyReader = null;
@@ -99,6 +101,10 @@ export class Code {
     this.moduleObjects = Reflect.get(object, MODULE_OBJECTS);
     const constants = this.moduleObjects ?? new Map();
     if (this.moduleObjects === undefined) freezeDeeply('definition', object, constants);
+    for (const member of this.moduleObjects?.keys() ?? []) {
+      if (ArrayBuffer.isView(member)) this.moduleBuffers.add(member.buffer);
+      else if (member instanceof ArrayBuffer) this.moduleBuffers.add(member);
+    }
     this.mayCreateUnstorableValue =
       !this.isController && callUntimed(() => mayCreateUnstorableValue(this.source, constants.keys()));
     for (const [member, isReadOnly] of this.moduleObjects ?? []) {

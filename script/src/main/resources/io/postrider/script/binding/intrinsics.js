@@ -4,7 +4,7 @@ import { replaceClock } from './clock.js';
 import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
 import { Decoder } from './decoder.js';
 import { Encoder } from './encoder.js';
-import { defineValue, ERROR_TYPES, isObject, MAX_DEPTH } from './format.js';
+import { defineValue, ERROR_TYPES, hasTypedElements, isObject, MAX_DEPTH } from './format.js';
 import { trackIrregularObjects } from './irregular-objects.js';
 import { TextDecoder, TextEncoder } from './text-encoding.js';
 
@@ -57,6 +57,18 @@ function createProxyConstructor() {
       const proxy = new type(target, traps);
       opaqueObjects.set(proxy, 'a Proxy');
       return proxy;
+    },
+  });
+}
+
+/** V8 seals a typed array before it throws, contrary to the standard, and no reload could restore that. @param {'seal' | 'freeze'} name */
+function refuseTypedArrays(name) {
+  const method = Object[name];
+  replaceMembers(Object, {
+    [name](/** @type {object} */ object) {
+      if (!hasTypedElements(object)) return method(object);
+      Object.preventExtensions(object);
+      throw new TypeError(`Cannot ${name} array buffer views with elements`);
     },
   });
 }
@@ -143,6 +155,8 @@ export function restrictGlobals() {
   replaceMembers(Error, { prepareStackTrace, stackTraceLimit: 2 * MAX_FRAME_COUNT });
   replaceCollectionMethods();
   hidePools();
+  refuseTypedArrays('seal');
+  refuseTypedArrays('freeze');
   replaceClock();
   const formatFunction = Function.prototype.toString;
   replaceMembers(Function.prototype, {

@@ -5,6 +5,7 @@ import { beginStep, controlWords, host, limits, Phase, Word } from './control.js
 import { BodyDecoder } from './byte-pool.js';
 import { Code, Definition, Handler, Refusal } from './definitions.js';
 import { restrictGlobals } from './intrinsics.js';
+import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
 import { runEvent, runExpirations, runMessages } from './runs.js';
@@ -212,7 +213,8 @@ function runRemainingTasks() {
       try {
         runTask(slot, taskPosition);
       } catch (thrown) {
-        failTask(thrown);
+        if (thrown === REPEAT_RUNS) abortTask(Item.EVICTED, '', '');
+        else failTask(thrown);
       }
       beginStep(RUNTIME);
     }

@@ -13,6 +13,9 @@ export const MAX_INLINE_BYTES = 4096;
 /** Higher, because a loop over a paged array is much slower than one over an ordinary array. */
 const MAX_INLINE_ARRAY_BYTES = 16 << 10;
 
+/** Not below the length of a pooled array, whose buffer is shared. */
+const MAX_INSPECTED_LENGTH = 1024;
+
 /** The encoded entries that replace `pages`, with the boundaries at which they are split into pages. */
 export class Draft {
   /** @type {unknown[]} The keys of a table's entries. */
@@ -66,6 +69,8 @@ export class PageEncoder extends BriefcaseEncoder {
   references = [];
   /** The size of the buffers among those. They count as part of their entries, because they are decoded with them. */
   bufferBytes = 0;
+  /** @type {ArrayBufferView[]} The typed arrays that are written as if they had no named property. */
+  uninspectedArrays = [];
 
   /** Fills `drafts`. The pass is repeated if it gave pages to an object, which it had already written. @param {PageStore} store */
   draftOpenChains(store) {
@@ -108,6 +113,7 @@ export class PageEncoder extends BriefcaseEncoder {
     this.drafts = [];
     this.references = [];
     this.bufferBytes = 0;
+    this.uninspectedArrays = [];
   }
 
   /** @param {Chain} chain @param {Page[]} pages */
@@ -155,6 +161,20 @@ export class PageEncoder extends BriefcaseEncoder {
     if (this.listNamedKeys(object, base).length > 0) return Tag.NULL;
     for (const [tag, prototype] of PROTOTYPES_BY_TAG) if (prototype === base) return tag;
     return Tag.NULL;
+  }
+
+  /** The store inspects a long array later, which detaches its buffer. @param {any} array */
+  hasNamedProperty(array) {
+    const { code } = this.definition;
+    if (
+      array.length <= MAX_INSPECTED_LENGTH ||
+      code.addsPropertiesToTypedArrays ||
+      code.moduleBuffers.has(array.buffer) ||
+      this.definition.findTableOfObject(array.buffer) !== undefined
+    )
+      return Object.values(array).length > array.length;
+    this.uninspectedArrays.push(array);
+    return false;
   }
 
   /** @param {ArrayBuffer} buffer */

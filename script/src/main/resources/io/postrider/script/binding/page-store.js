@@ -12,6 +12,9 @@ import { PagedTable } from './paged-table.js';
 /** @import { Definition } from './definitions.js' */
 /** @import { Boundary, Draft, PageEncoder } from './page-encoder.js' */
 
+/** The briefcase is lost, but a commit of the same runs would succeed. */
+export const REPEAT_RUNS = Symbol('repeat runs');
+
 const ROOT_ID = 0;
 /** The root page stands for the tag and count of the outermost value. */
 const ROOT_HEADER_BYTES = 4;
@@ -154,6 +157,7 @@ export class PageStore {
     /** @type {number[]} */
     const releasedIds = [];
     for (const draft of encoder.drafts) this.storeDraft(encoder, draft, releasedIds);
+    this.inspectArrays(encoder.uninspectedArrays);
     encoder.discardDrafts();
     for (const page of this.relinkedPages) this.storeLink(page);
     this.releaseReferences(releasedIds);
@@ -163,6 +167,26 @@ export class PageStore {
     this.openChains = [];
     this.chainsByValue.clear();
     this.relinkedPages.clear();
+  }
+
+  /**
+   * Throws REPEAT_RUNS if one of `arrays` has a named property. Only the view of a detached buffer can list those without
+   * visiting its elements, and no run uses these views again. See journal/unstorable-values.md.
+   * @param {ArrayBufferView[]} arrays
+   */
+  inspectArrays(arrays) {
+    for (const array of arrays) {
+      const buffer = /** @type {ArrayBuffer} */ (array.buffer);
+      if (!buffer.detached) {
+        const successor = ArrayBuffer.prototype.transfer.call(buffer);
+        const chain = this.chainsByValue.get(buffer);
+        if (chain instanceof BufferChain && chain.buffer !== null) chain.buffer = this.restoreAttributes(chain, successor);
+      }
+      if (Object.keys(array).length > 0) {
+        this.definition.code.addsPropertiesToTypedArrays = true;
+        throw REPEAT_RUNS;
+      }
+    }
   }
 
   /** Writes a count, and an id and bytes for each changed page. A deleted page has no bytes. @param {ByteWriter} output */
