@@ -16,6 +16,13 @@ Built-in objects and `ctx` are stored as constants, because no scan can exclude 
 | Checking all code after each run | It costs the size of the briefcase per message. |
 | Analyzing the syntax tree | A cold leader would have to load the parser before its first run. |
 
+## Limits and Java values
+
+Sizes, depths and the values of Java briefcases are still checked only by commits, because no cheap test bounds them after each run.
+With `onError: 'deadLetter'`, a commit that saw a transient excess skipped that message, so the verdict depended on its timing. Such a
+failure now always suspends. Every timing gives either the undisturbed result or a suspension after a prefix of it. The price is that a
+group whose briefcase is full for good stops, where it used to turn each further message into a dead letter.
+
 ## A failure
 
 A `Proxy` in the prototype chain of typed arrays observed new named properties. The guess that element stores ignore that chain was

@@ -170,6 +170,22 @@ class JavaReloadTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            state.put("excess", new HashMap<>().keySet());
+            state.put("excess", state);
+            COUNTS[0]++;
+            """)
+    void transientUnstorableStateGivesTheSameResultOrFailsACommit(String statement) {
+        GroupDefinition definition = defineGroup("static final int[] COUNTS = {0};", """
+                state.merge("sum", message.getBody(), (sum, body) -> (int) sum + (int) body);
+                state.remove("excess");
+                COUNTS[0] = 0;
+                if (message.getBody().equals(2)) """ + statement);
+        assertThat(ReloadComparison.countFailingSchedules(definition, List.of(1, 2, 3, 4), "{'sum':10}"))
+                .isEqualTo(4);
+    }
+
     @Test
     void handWrittenCodecRestoresValuesAndMayOmitOnlyTransientFields() {
         String source = """

@@ -249,6 +249,18 @@ class JavaScriptReloadTest {
         assertThat(Fixtures.prepare(defineGroup(source), Slice.EMPTY)).isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Array.from({ length: 70 }).reduce((child) => [child], 0)", "new Array(1e9)"})
+    void transientExcessGivesTheSameResultOrFailsACommit(String expression) {
+        GroupDefinition definition = defineGroup("""
+                { createBriefcase: () => ({ sum: 0 }), onMessage({ body }, { briefcase }) {
+                  briefcase.sum += body;
+                  briefcase.excess = body === 2 ? %s : null;
+                } }""".formatted(expression));
+        assertThat(ReloadComparison.countFailingSchedules(definition, List.of(1, 2, 3, 4), "{'sum':10,'excess':null}"))
+                .isEqualTo(4);
+    }
+
     /** Only a check after each run could see the excessive depth that the second run removes. */
     @ParameterizedTest
     @ValueSource(

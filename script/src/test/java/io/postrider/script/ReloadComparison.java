@@ -3,6 +3,7 @@ package io.postrider.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -21,6 +22,38 @@ final class ReloadComparison {
                 .as("reload after 3 commits: %s", subject)
                 .isEqualTo(expected);
         return expected;
+    }
+
+    /**
+     * For code whose briefcase is at times unstorable: each of the schedules must give the undisturbed result, or fail in a
+     * commit and not in a run, because a shard never skips an event for the former. Returns the number that fail.
+     */
+    static int countFailingSchedules(GroupDefinition definition, List<?> bodies, String expectedJson) {
+        int failureCount = 0;
+        for (int commitMask = 0; commitMask < 1 << (bodies.size() - 1); commitMask++) {
+            try (TestGroup group = new TestGroup(definition)) {
+                if (tryRunSchedule(group, bodies, commitMask | 1 << (bodies.size() - 1))) {
+                    assertThat(group.getBriefcaseJson()).isEqualTo(expectedJson);
+                } else {
+                    failureCount++;
+                }
+            }
+        }
+        return failureCount;
+    }
+
+    private static boolean tryRunSchedule(TestGroup group, List<?> bodies, int commitMask) {
+        for (int index = 0; index < bodies.size(); index++) {
+            boolean mustCommit = (commitMask & 1 << index) != 0;
+            if (group.handleOne(bodies.get(index), mustCommit) instanceof TaskResult.Failed failure) {
+                assertThat(failure.completedCount()).as(failure.message()).isEqualTo(1);
+                return false;
+            }
+            if (mustCommit) {
+                group.simulateMove();
+            }
+        }
+        return true;
     }
 
     private static String runSchedule(

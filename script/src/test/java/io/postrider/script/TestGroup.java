@@ -55,6 +55,14 @@ public final class TestGroup implements AutoCloseable {
         return runBatch(batch);
     }
 
+    /** Returns null if the run completed and was not committed. */
+    public TaskResult handleOne(Object body, boolean mustCommit) {
+        WorkBatch batch = new WorkBatch();
+        Fixtures.addTask(batch, 0, Handler.MESSAGE, 1).mustCommit = mustCommit;
+        Fixtures.appendRecord(batch.records, "sonde-é", 1, Values.encode(body));
+        return runBatch(batch);
+    }
+
     /** Handles the messages and returns their briefcase change. */
     public BriefcaseChange commit(Object... bodies) {
         TaskResult result = handle(bodies);
@@ -115,6 +123,10 @@ public final class TestGroup implements AutoCloseable {
             batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, committed));
         }
         Fixtures.runBatch(worker, batch);
+        if (batch.results.isEmpty() && !batch.getTask(0).mustCommit) {
+            loaded = true;
+            return null;
+        }
         assertThat(batch.results).hasSize(1);
         TaskResult result = batch.results.getFirst();
         if (result instanceof TaskResult.Evicted && evictionCount++ == 0) {

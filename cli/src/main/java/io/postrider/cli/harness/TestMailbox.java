@@ -155,7 +155,9 @@ final class TestMailbox {
             switch (engine.runBatch(node, batch)) {
                 case TaskResult.Committed commit -> applyCommit(group, commit);
                 case TaskResult.Failed failure
-                when handler.consumesEvent() && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER ->
+                when handler.consumesEvent()
+                        && failure.completedCount() == 0
+                        && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER ->
                     recordEffect("deadLetter", "group", groupName, "error", failure.message());
                 case TaskResult.Failed failure ->
                     failures.add(("group '" + groupName + "' failed: " + failure.message() + "\n" + failure.stack())

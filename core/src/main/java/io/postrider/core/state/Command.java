@@ -153,13 +153,19 @@ public sealed interface Command {
     @Tag(130)
     record AdvanceReplacements(RunId run) implements RunCommand {}
 
-    /** Counts a failed attempt at the group's cursor, unless a replacement now precedes {@code handler}, which format 1 lacks. */
+    /**
+     * Counts a failed attempt at the group's cursor, unless a replacement now precedes {@code handler}, which format 1 lacks.
+     *
+     * @param isCommitFailure whether the run completed but could not be committed. With another timing of commits it might have
+     *     succeeded, so its event is never skipped.
+     */
     @Tag(12)
     record FailRun(
             RunId run,
             String message,
             String stack,
-            @Nullable Handler handler) implements RunCommand {}
+            @Nullable Handler handler,
+            boolean isCommitFailure) implements RunCommand {}
 
     @Tag(13)
     record ReserveMailbox(long mailboxId, long moveId, String name, int sourceShardId) implements MoveCommand {}

@@ -71,7 +71,10 @@ final class CommitApplier {
                 GroupLifecycle.skipMessage(group, Failures.createError(group, skip.message(), skip.stack()));
             case Command.FailRun failure -> {
                 if (failure.handler() == null || failure.handler() == GroupLifecycle.getDueHandler(group)) {
-                    applyFailure(group, Failures.createError(group, failure.message(), failure.stack()));
+                    applyFailure(
+                            group,
+                            Failures.createError(group, failure.message(), failure.stack()),
+                            failure.isCommitFailure());
                 }
             }
         }
@@ -126,12 +129,12 @@ final class CommitApplier {
         }
     }
 
-    private void applyFailure(Group group, HandlerError error) {
+    private void applyFailure(Group group, HandlerError error, boolean isCommitFailure) {
         if (++group.failureCount < Group.MAX_ATTEMPTS) {
             return;
         }
         Handler handler = GroupLifecycle.getDueHandler(group);
-        boolean isSkippable = handler != Handler.ATTACH && handler != Handler.REPLACE;
+        boolean isSkippable = !isCommitFailure && handler != Handler.ATTACH && handler != Handler.REPLACE;
         if (isSkippable && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER) {
             groups.skipStep(group, error);
 

@@ -69,7 +69,8 @@ export const ERROR_TYPES = [
 export const isObject = (value) => (typeof value === 'object' && value !== null) || typeof value === 'function';
 
 /** @type {(value: unknown) => boolean} Such an array cannot be sealed or frozen. */
-export const hasTypedElements = (value) => ArrayBuffer.isView(value) && !(value instanceof DataView) && value.byteLength > 0;
+export const hasTypedElements = (value) =>
+  ArrayBuffer.isView(value) && !(value instanceof DataView) && value.byteLength > 0;
 
 /** @type {(object: object, key: PropertyKey, value: unknown, enumerable?: boolean) => void} */
 export function defineValue(object, key, value, enumerable = true) {

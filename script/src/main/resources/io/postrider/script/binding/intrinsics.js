@@ -63,7 +63,7 @@ function createProxyConstructor() {
 
 /** V8 seals a typed array before it throws, contrary to the standard, and no reload could restore that. @param {'seal' | 'freeze'} name */
 function refuseTypedArrays(name) {
-  const method = Object[name];
+  const method = /** @type {(object: object) => object} */ (Object[name]);
   replaceMembers(Object, {
     [name](/** @type {object} */ object) {
       if (!hasTypedElements(object)) return method(object);

@@ -180,7 +180,8 @@ export class PageStore {
       if (!buffer.detached) {
         const successor = ArrayBuffer.prototype.transfer.call(buffer);
         const chain = this.chainsByValue.get(buffer);
-        if (chain instanceof BufferChain && chain.buffer !== null) chain.buffer = this.restoreAttributes(chain, successor);
+        if (chain instanceof BufferChain && chain.buffer !== null)
+          chain.buffer = this.restoreAttributes(chain, successor);
       }
       if (Object.keys(array).length > 0) {
         this.definition.code.addsPropertiesToTypedArrays = true;

@@ -27,6 +27,7 @@ public final class Run {
     String error;
 
     boolean unencodable;
+    private boolean isRepaired;
 
     Run(int id, @Nullable Run parent, Invocation invocation, long startMs) {
         this.id = id;
@@ -60,7 +61,7 @@ public final class Run {
 
     /** Returns whether this run threw, timed out or left a briefcase that cannot be encoded. */
     public boolean hasFailed() {
-        return error != null || unencodable;
+        return error != null || (unencodable && !isRepaired);
     }
 
     public void emitEffect(Effect effect) {
@@ -85,6 +86,14 @@ public final class Run {
     /** Stores a value that fails the next commit. */
     public void writeUnencodableField() {
         unencodable = true;
+    }
+
+    /** Lets the earlier runs commit together with this one. */
+    public void removeUnencodableField() {
+        unencodable = false;
+        for (Run run = parent; run != null && run.unencodable; run = run.parent) {
+            run.isRepaired = true;
+        }
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The cost and the reach of dead letters, and the repair of groups with new code. */
@@ -56,6 +57,33 @@ class FaultyGroupTest {
         assertThat(unappliedCounts).anyMatch(count -> count >= 10);
         scenario.finishAndCheck();
         assertThat(rig.getGroup("strict").countRuns(Handler.MESSAGE)).isEqualTo(4950);
+    }
+
+    /** Message 2 leaves a briefcase that cannot be stored, and message 3 repairs it. */
+    @ParameterizedTest
+    @CsvSource({"SUSPEND, false", "SUSPEND, true", "DEAD_LETTER, false", "DEAD_LETTER, true"})
+    void commitOfATransientValueSuspendsAndSkipsNothing(GroupSpec.ErrorPolicy policy, boolean commitsBeforeRepair) {
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("rig"), HandlerRuntime.defineGroup("strict", "version 1", Handler.ALL_MASK, policy)));
+        scenario.waitUntilHandled("rig");
+        long firstSequence = stream.acceptedCount + 1L;
+        setMessageHandler("strict", run -> {
+            if (run.getInvocation().message().sequence() == firstSequence + 1) {
+                run.writeUnencodableField();
+            } else {
+                run.removeUnencodableField();
+            }
+        });
+        scenario.sendMessages(stream, 2);
+        if (commitsBeforeRepair) {
+            scenario.scheduler.runFor(30_000);
+        }
+        scenario.sendMessages(stream, 1);
+        scenario.scheduler.runFor(30_000);
+
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+        assertThat(rig.state.findGroup("strict").error != null).isEqualTo(commitsBeforeRepair);
+        assertThat(rig.getGroup("strict").countRuns(Handler.MESSAGE)).isEqualTo(commitsBeforeRepair ? 1 : 3);
     }
 
     @Test

@@ -357,7 +357,7 @@ public final class HandlerScheduler {
         int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
         if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
             if (!leadership.growth.postponeFailure(group, lane.batchStartRefusalCount)) {
-                proposeFailure(group, task.handler, failed);
+                proposeFailure(group, task.handler, failed, isEncodingFailure);
             }
             leadership.counters.handlerFailures++;
         } else {
@@ -372,15 +372,19 @@ public final class HandlerScheduler {
         rollBack(group);
     }
 
-    private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed) {
+    private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed, boolean isCommitFailure) {
         int attemptCount = ++group.proposedFailureCount + (group.failedOffset == group.executedOffset ? 1 : 0);
-        if (attemptCount >= Group.MAX_ATTEMPTS && handler == Handler.MESSAGE && group.skipsFailingEvents()) {
+        if (attemptCount >= Group.MAX_ATTEMPTS
+                && handler == Handler.MESSAGE
+                && group.skipsFailingEvents()
+                && !isCommitFailure) {
             leadership.propose(new Command.SkipMessage(allocateRunId(group), failed.message(), failed.stack()));
             group.proposedOffset++;
             group.runLimit = Math.min(LanePolicy.getRunLimit(group), RUN_LIMIT_AFTER_SKIP);
             group.proposedFailureCount = 0;
         } else {
-            leadership.propose(new Command.FailRun(allocateRunId(group), failed.message(), failed.stack(), handler));
+            leadership.propose(new Command.FailRun(
+                    allocateRunId(group), failed.message(), failed.stack(), handler, isCommitFailure));
         }
     }
 
