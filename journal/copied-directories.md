@@ -63,4 +63,4 @@ acknowledged messages, and resetting the follower would discard them unseen.
 - A service manager restarts the superseded process, which then supersedes the other. They alternate until one is stopped.
 - A follower whose differing entries precede the leader's first stored entry installs a snapshot. The replicas then agree, and
   nothing reports the loss.
-- The digest covers logs, not a state machine that applies equal logs differently. The simulator checks that.
+- The digest covers logs, not a state machine that applies equal logs differently. [State digests](state-digests.md) do.

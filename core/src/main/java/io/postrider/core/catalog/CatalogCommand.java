@@ -1,5 +1,7 @@
 package io.postrider.core.catalog;
 
+import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
@@ -22,6 +24,10 @@ public sealed interface CatalogCommand {
     /** Spares the next leader from sending these assignments again. */
     @Tag(3)
     record ConfirmDeliveries(List<Delivery> deliveries) implements CatalogCommand {}
+
+    /** Makes each replica hash its state. */
+    @Tag(4)
+    record CompareState(@Nullable StateDigest previousDigest) implements CatalogCommand {}
 
     record Delivery(long nodeId, long assignmentVersion) {}
 }

@@ -1,5 +1,7 @@
 package io.postrider.core.catalog;
 
+import io.postrider.core.log.DigestTimer;
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerEngine;
@@ -59,6 +61,7 @@ public final class CatalogShard implements ShardService {
     private List<Update> queuedUpdates = new ArrayList<>();
     private boolean isBatchPending;
     private Cancellable batchTimer = Cancellable.NONE;
+    private Cancellable digestTimer = Cancellable.NONE;
 
     private record Update(CatalogRequest request, Runnable onApplied) {}
 
@@ -303,7 +306,13 @@ public final class CatalogShard implements ShardService {
 
     @Override
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
-        CatalogUpdater.applyCommand(state, term, CatalogCommand.CODEC.decode(entry));
+        CatalogCommand command = CatalogCommand.CODEC.decode(entry);
+        CatalogUpdater.applyCommand(state, term, command);
+        if (command instanceof CatalogCommand.CompareState comparison) {
+            StateSampler sampler = new StateSampler(index);
+            state.sampleContent(sampler);
+            getLog().compareState(DigestTimer.BUCKET, sampler.getHash(), comparison.previousDigest());
+        }
         if (attachment instanceof Runnable onApplied) {
             onApplied.run();
         }
@@ -318,6 +327,11 @@ public final class CatalogShard implements ShardService {
         publisher.start();
         applyRebalancing(state.getRebalancing().policy());
         scheduleBatch(0);
+        digestTimer = new DigestTimer(
+                context.loop(),
+                getLog(),
+                context.settings().sweepPeriodMs(),
+                digest -> proposeCommand(new CatalogCommand.CompareState(digest), null));
     }
 
     @Override
@@ -326,6 +340,7 @@ public final class CatalogShard implements ShardService {
         publisher = null;
         applyRebalancing(null);
         batchTimer.cancel();
+        digestTimer.cancel();
         queuedUpdates = new ArrayList<>();
     }
 

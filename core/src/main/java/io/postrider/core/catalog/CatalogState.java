@@ -1,5 +1,7 @@
 package io.postrider.core.catalog;
 
+import java.util.function.Consumer;
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -291,10 +293,24 @@ final class CatalogState {
         }
     }
 
+    void sampleContent(StateSampler sampler) {
+        Consumer<Part> addPart = part -> sampler.addBytes(PART_CODEC.encode(part));
+        addPart.accept(createHeader());
+        addPart.accept(rebalancing);
+        sampler.addItems(controllers.values(), controller -> addPart.accept(new ControllerPart(controller)));
+        sampler.addItems(tokens.listTokens(), token -> addPart.accept(new TokenPart(token)));
+        sampler.addItems(tokens.copyRevokedIds(), sampler::addNumber);
+        sampler.addItems(nodes.values(), addPart::accept);
+        sampler.addItems(shards.values(), addPart::accept);
+    }
+
+    private Header createHeader() {
+        return new Header(failureDomain, term, version, topologyVersion, nextShardId, List.copyOf(abandonedShardIds));
+    }
+
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
         List<Part> parts = new ArrayList<>();
-        parts.add(
-                new Header(failureDomain, term, version, topologyVersion, nextShardId, List.copyOf(abandonedShardIds)));
+        parts.add(createHeader());
         controllers.values().forEach(controller -> parts.add(new ControllerPart(controller)));
         tokens.listTokens().forEach(token -> parts.add(new TokenPart(token)));
         parts.add(new Revocations(tokens.copyRevokedIds(), controllerVersion));

@@ -35,6 +35,7 @@ final class CatalogUpdater {
         switch (command) {
             case CatalogCommand.Initialize initialization -> updater.initializeCatalog(initialization);
             case CatalogCommand.ApplyRequests batch -> batch.requests().forEach(updater::applyRequest);
+            case CatalogCommand.CompareState _ -> {}
             case CatalogCommand.ConfirmDeliveries confirmation ->
                 confirmation
                         .deliveries()

@@ -1,5 +1,6 @@
 package io.postrider.core.directory;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.core.code.CodeTable;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
@@ -58,6 +59,10 @@ public sealed interface DirectoryCommand {
 
     @Tag(5)
     record IncrementGeneration() implements DirectoryCommand {}
+
+    /** Makes each replica hash its state, of the names only those that follow {@code afterName}. */
+    @Tag(6)
+    record CompareState(String afterName, @Nullable StateDigest previousDigest) implements DirectoryCommand {}
 
     @Tag(60)
     record ChangeCodes(CodeTable.Change change) implements DirectoryCommand {}

@@ -1,5 +1,7 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.log.DigestTimer;
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.code.CodeServer;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.log.ReplicatedLog;
@@ -50,6 +52,8 @@ public final class DirectoryShard implements ShardService {
     private @Nullable NameRestorer restorer;
     private @Nullable CodeServer codes;
     private int generationWaiterCount;
+    private Cancellable digestTimer = Cancellable.NONE;
+    private String lastSampledName = "";
 
     public DirectoryShard(ShardContext context, TopologySource topology) {
         this.context = context;
@@ -231,7 +235,13 @@ public final class DirectoryShard implements ShardService {
 
     @Override
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
-        state.applyCommand(term, DirectoryCommand.CODEC.decode(entry));
+        DirectoryCommand command = DirectoryCommand.CODEC.decode(entry);
+        state.applyCommand(term, command);
+        if (command instanceof DirectoryCommand.CompareState comparison) {
+            StateSampler sampler = new StateSampler(index);
+            lastSampledName = state.sampleContent(comparison.afterName(), sampler);
+            getLog().compareState(DigestTimer.BUCKET, sampler.getHash(), comparison.previousDigest());
+        }
         if (attachment instanceof Runnable onApplied) {
             onApplied.run();
         }
@@ -248,12 +258,18 @@ public final class DirectoryShard implements ShardService {
         creations = new CreationServer(context, state, getLog(), admission, this::proposeCommand);
         creations.start();
         restorer = new NameRestorer(context.cluster(), state.getNames(), this::proposeCommand);
+        digestTimer = new DigestTimer(
+                context.loop(),
+                getLog(),
+                context.settings().sweepPeriodMs(),
+                digest -> proposeCommand(new DirectoryCommand.CompareState(lastSampledName, digest), () -> {}));
     }
 
     @Override
     public void onLeadershipLost() {
         lossQueries.values().forEach(Cancellable::cancel);
         lossQueries.clear();
+        digestTimer.cancel();
         Objects.requireNonNull(creations).stop();
         creations = null;
         Objects.requireNonNull(restorer).stop();

@@ -1,5 +1,6 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
@@ -118,6 +119,7 @@ final class DirectoryState {
             case DirectoryCommand.ChangeCodes change -> codes.applyChange(change.change());
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
             case DirectoryCommand.IncrementGeneration _ -> counter++;
+            case DirectoryCommand.CompareState _ -> {}
             case DirectoryCommand.AddNames addition ->
                 addition.entries().forEach(entry -> names.addName(entry.name(), entry.location()));
             case DirectoryCommand.ChangeLocations change -> {
@@ -207,6 +209,14 @@ final class DirectoryState {
         if (queue.isEmpty()) {
             unconfirmedByShard.remove(confirmation.shardId());
         }
+    }
+
+    /** Returns the name after which the next sample continues. */
+    String sampleContent(String afterName, StateSampler sampler) {
+        sampler.addNumber(counter);
+        sampler.addItems(unconfirmedByShard.values(), queue -> sampler.addNumber(queue.size()));
+        sampler.addItems(tombstones.getAll(), tombstone -> sampler.addText(tombstone.name()));
+        return names.sampleEntries(afterName, sampler);
     }
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {

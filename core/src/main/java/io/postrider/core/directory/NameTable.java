@@ -1,5 +1,6 @@
 package io.postrider.core.directory;
 
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.name.Glob;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
@@ -71,6 +72,22 @@ final class NameTable {
             }
         }
         return new DirectoryResponse.Names(matches, null);
+    }
+
+    /** Returns the last name that it has hashed, or an empty one at the end. */
+    String sampleEntries(String afterName, StateSampler sampler) {
+        sampler.addNumber(locations.size());
+        int scannedCount = 0;
+        for (Map.Entry<String, MailboxLocation> entry : locations.tailMap(afterName, false).entrySet()) {
+            sampler.addText(entry.getKey());
+            sampler.addNumber(entry.getValue().mailboxId());
+            sampler.addNumber(entry.getValue().shardId());
+            sampler.addNumber(entry.getValue().epoch());
+            if (++scannedCount == MAX_SCANNED_NAMES) {
+                return entry.getKey();
+            }
+        }
+        return "";
     }
 
     /** Returns the entries as of this call, whatever changes until {@link #closeSnapshot}. */

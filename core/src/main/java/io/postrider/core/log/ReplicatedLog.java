@@ -1,5 +1,6 @@
 package io.postrider.core.log;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,14 @@ public interface ReplicatedLog {
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
 
-    /** Stops all replicas until a forced recovery, because the state of this one differs from the leader's. */
-    void reportDivergence();
+    /**
+     * Records the hash of one part of the state as of the entry that is being applied. If this replica had another hash than the
+     * leader's {@code previousDigest}, all replicas stop until a forced recovery.
+     */
+    default void compareState(int bucket, long hash, @Nullable StateDigest previousDigest) {}
+
+    /** Returns the last digest that {@link #compareState} has recorded for {@code bucket}. */
+    default @Nullable StateDigest findDigest(int bucket) {
+        return null;
+    }
 }

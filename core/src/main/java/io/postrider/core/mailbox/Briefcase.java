@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.BriefcaseChange.KeyChange;
@@ -45,6 +46,17 @@ public final class Briefcase {
             }
         }
         return (byteCount << Integer.SIZE) ^ checksum.getValue();
+    }
+
+    void sampleContent(StateSampler sampler) {
+        if (keys == null) {
+            sampler.addBytes(new Slice(value, 0, (int) byteCount));
+        } else {
+            sampler.addItems(keys.values(), field -> {
+                sampler.addText(field.key());
+                sampler.addBytes(Objects.requireNonNull(field.value()));
+            });
+        }
     }
 
     int prefetch() {

@@ -1,5 +1,6 @@
 package io.postrider.core.shard;
 
+import io.postrider.core.state.Command;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.log.ReplicatedLog;
@@ -54,7 +55,7 @@ public final class DataShard implements ShardService {
         engine = new StandbyEngine(context.engine(), context.loop());
         this.context = context.withEngine(engine);
         state = new ShardState(context.shardId(), new MessageStore(context.pages()));
-        applier = new CommandApplier(state);
+        applier = new CommandApplier(state, this::compareState);
     }
 
     @Override
@@ -68,11 +69,7 @@ public final class DataShard implements ShardService {
                 ? attached
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of(), 0);
         long previousClockMs = state.clockMs;
-        state.digests.startEntry(index, Objects.requireNonNull(log).getRecoveryCount());
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
-        if (state.digests.hasMismatch()) {
-            log.reportDivergence();
-        }
         long nowNs = context.loop().getNanoTime();
 
         // A follower applies a failed leader's last entries only after the election, and the clock must not lose that
@@ -89,6 +86,10 @@ public final class DataShard implements ShardService {
         if (proposal.entry().isCheckpoint()) {
             checkpointIndex = index;
         }
+    }
+
+    private void compareState(Command.Sweep sweep, long hash) {
+        Objects.requireNonNull(log).compareState(sweep.bucket(), hash, sweep.previousDigest());
     }
 
     @Override
@@ -151,7 +152,7 @@ public final class DataShard implements ShardService {
         lastEntryNs = context.loop().getNanoTime();
         state.store.clear();
         state = new ShardState(context.shardId(), state.store);
-        applier = new CommandApplier(state);
+        applier = new CommandApplier(state, this::compareState);
         return new SnapshotReader(state);
     }
 

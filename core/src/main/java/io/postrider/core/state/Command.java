@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.TimerChange;
@@ -88,7 +89,7 @@ public sealed interface Command {
 
     /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
     @Tag(5)
-    record Sweep(int bucket, boolean keepsNumbering, StateDigests.@Nullable Digest previousDigest) implements Command {
+    record Sweep(int bucket, boolean keepsNumbering, @Nullable StateDigest previousDigest) implements Command {
         public Sweep(int bucket) {
             this(bucket, true, null);
         }

@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import java.util.function.ObjLongConsumer;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.Handler;
@@ -20,8 +21,15 @@ public final class CommandApplier {
     private final OutboxApplier outboxes;
     private final MoveApplier moves;
     private final OperationApplier operations;
+    private final ObjLongConsumer<Command.Sweep> sweepListener;
 
     public CommandApplier(ShardState state) {
+        this(state, (_, _) -> {});
+    }
+
+    /** {@code sweepListener} receives each applied sweep with the hash of its bucket. */
+    public CommandApplier(ShardState state, ObjLongConsumer<Command.Sweep> sweepListener) {
+        this.sweepListener = sweepListener;
         this.state = state;
         groups = new GroupLifecycle(state);
         appends = new AppendApplier(state, groups);
@@ -84,7 +92,7 @@ public final class CommandApplier {
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
-            case Command.Sweep sweep -> Sweeper.sweep(state, sweep);
+            case Command.Sweep sweep -> sweepListener.accept(sweep, Sweeper.sweep(state, sweep));
             case Command.RecordRecovery recovery -> recordRecovery(recovery.count());
             case Command.ForgetDeletion forget -> {
                 state.deletions.remove(forget.mailboxId());

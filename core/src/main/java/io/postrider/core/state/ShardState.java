@@ -32,7 +32,6 @@ public final class ShardState {
     public final MessageStore store;
     public final Interner interner = new Interner();
     public final CodeTable codes = new CodeTable();
-    public final StateDigests digests = new StateDigests();
     public final Map<Long, Reservation> reservations = new LinkedHashMap<>();
     public final NavigableMap<Departure.Key, Departure> departures =
             new TreeMap<>(Comparator.comparingLong(Departure.Key::mailboxId).thenComparingLong(Departure.Key::moveId));

@@ -1,5 +1,8 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.MailboxDigests;
+import java.util.ArrayList;
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
 import java.util.Arrays;
@@ -17,24 +20,28 @@ public final class Sweeper {
         return (int) ((mailboxId * 0x9e3779b97f4a7c15L) >>> 60);
     }
 
-    static void sweep(ShardState state, Command.Sweep command) {
+    /** Returns the hash of the swept mailboxes, by which replicas compare their states. */
+    static long sweep(ShardState state, Command.Sweep command) {
         int bucket = command.bucket();
-        long hash = 0;
+        StateSampler sampler = new StateSampler(StateSampler.combineHash(state.timeMs, bucket));
+        List<Mailbox> mailboxes = new ArrayList<>();
         for (long mailboxId : Arrays.stream(state.copyMailboxIds())
                 .filter(id -> getBucket(id) == bucket)
                 .sorted()
                 .toArray()) {
             Mailbox mailbox = Objects.requireNonNull(state.findForUpdate(mailboxId));
             sweepMailbox(state, mailbox, command.keepsNumbering());
-            hash += StateDigests.hashMailbox(mailbox);
+            sampler.addNumber(MailboxDigests.hashPositions(mailbox));
+            mailboxes.add(mailbox);
         }
-        state.digests.recordSweep(state, command, hash);
+        sampler.addItems(mailboxes, mailbox -> MailboxDigests.sampleContent(mailbox, sampler));
         if (state.store.markSparsePages()) {
             state.getMailboxes().forEach(mailbox -> mailbox.inbox.compact());
         }
         if (bucket == 0) {
             state.interner.evictUnused();
         }
+        return sampler.getHash();
     }
 
     private static void sweepMailbox(ShardState state, Mailbox mailbox, boolean keepsNumbering) {

@@ -41,6 +41,7 @@ public record NodeReport(
      * @param awaitedIds on the leader, the nodes that are due to join, leave or lead the shard if they are up
      * @param waitReason why the replica is recovering or has no leader
      * @param isDelegate whether it leads at the request of the preferred node, whose machine is busy
+     * @param digests if the shard has diverged, the replica's last digests before it stopped
      */
     public record ReplicaReport(
             int shardId,
@@ -54,5 +55,6 @@ public record NodeReport(
             List<Long> awaitedIds,
             @Nullable String waitReason,
             boolean isLagging,
-            boolean isDelegate) {}
+            boolean isDelegate,
+            List<StateDigest> digests) {}
 }

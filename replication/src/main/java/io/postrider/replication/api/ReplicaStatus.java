@@ -1,5 +1,6 @@
 package io.postrider.replication.api;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.cluster.NodeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason why the replica is recovering or has no leader, for operators; null otherwise
  * @param isLagging whether it has not yet caught up with a leader, or is more than about two seconds behind
  * @param followers the other members if this replica leads, else empty
+ * @param digests if the shard has diverged, the replica's last digests before it stopped
  */
 public record ReplicaStatus(
         ReplicaRole role,
@@ -20,7 +22,8 @@ public record ReplicaStatus(
         long appliedIndex,
         @Nullable String waitReason,
         boolean isLagging,
-        List<Follower> followers) {
+        List<Follower> followers,
+        List<StateDigest> digests) {
     /** The silence after which a member no longer counts as available. */
     public static final int SILENCE_TIMEOUT_MS = 2000;
 

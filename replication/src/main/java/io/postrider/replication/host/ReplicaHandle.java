@@ -1,5 +1,6 @@
 package io.postrider.replication.host;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.topology.Membership;
@@ -67,7 +68,7 @@ final class ReplicaHandle implements Replica {
     @Override
     public ReplicaStatus getStatus() {
         return replica == null
-                ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", true, List.of())
+                ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", true, List.of(), List.of())
                 : replica.getStatus();
     }
 
@@ -135,8 +136,13 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public void reportDivergence() {
-        context.getLoop().execute(() -> Objects.requireNonNull(replica).stopDivergedReplica(null));
+    public void compareState(int bucket, long hash, @Nullable StateDigest previousDigest) {
+        Objects.requireNonNull(replica).compareState(bucket, hash, previousDigest);
+    }
+
+    @Override
+    public @Nullable StateDigest findDigest(int bucket) {
+        return Objects.requireNonNull(replica).findDigest(bucket);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.postrider.replication.host;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Peer;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements ConsensusListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
     private static final String DIVERGENCE_REASON =
-            "its replicas have different histories, so it has stopped; 'postrider recover --accept-data-loss' keeps one";
+            "its replicas have different histories, so it has stopped; 'postrider recover --accept-data-loss' keeps the"
+                    + " state of a majority, and without one you must first stop the nodes whose state you reject";
 
     private final ReplicaContext context;
     private final ShardLog log;
@@ -44,6 +46,7 @@ final class ShardReplica implements ConsensusListener {
     private final Compactor compactor;
     private final SnapshotServer snapshotServer;
     private final LagMonitor lag = new LagMonitor();
+    private final DigestHistory digests = new DigestHistory();
     private @Nullable Recovery recovery;
     private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
@@ -144,7 +147,8 @@ final class ShardReplica implements ConsensusListener {
                 applier.getAppliedIndex(),
                 recovery == null ? waitReason : recovery.describeWait(),
                 lag.isLagging(),
-                listFollowers().stream().map(FollowerHealth::getStatus).toList());
+                listFollowers().stream().map(FollowerHealth::getStatus).toList(),
+                log.getDivergedDigests());
     }
 
     void onMessage(Peer sender, Message message, List<LogRecord> entries) {
@@ -260,7 +264,8 @@ final class ShardReplica implements ConsensusListener {
             cancelDownload();
             log.setCommittedMembership(Memberships.startEpoch(
                     log.getCommittedMembership(), context.environment().node()));
-            log.setDiverged(false);
+            log.clearDivergence();
+            digests.clear();
             log.finishRecovery();
             restartConsensus();
             onMembershipCommitted();
@@ -427,11 +432,27 @@ final class ShardReplica implements ConsensusListener {
                         .divergesFrom(append.previous(), append.previousDigest(), entries, log.getCommitIndex());
     }
 
+    void compareState(int bucket, long hash, @Nullable StateDigest previousDigest) {
+        int recoveryCount = handle.getRecoveryCount();
+        // A forced recovery has chosen this replica's state, so replaying an earlier mismatch must not stop it again.
+        if (previousDigest != null
+                && previousDigest.recoveryCount() == recoveryCount
+                && !digests.verifyDigest(previousDigest)) {
+            context.getLoop().execute(() -> stopDivergedReplica(null));
+        }
+        digests.addDigest(new StateDigest(applier.getAppliedIndex(), bucket, hash, recoveryCount, false));
+    }
+
+    @Nullable
+    StateDigest findDigest(int bucket) {
+        return digests.findLatest(bucket);
+    }
+
     /** Each history may have acknowledged entries, so all members stop and keep their data for the operator. */
-    void stopDivergedReplica(@Nullable Peer sender) {
+    private void stopDivergedReplica(@Nullable Peer sender) {
         if (!log.hasDiverged() && !isClosed) {
             LOGGER.error("shard {}: {}", log.getShardId(), DIVERGENCE_REASON);
-            log.setDiverged(true);
+            log.setDiverged(digests.listDigests());
             recovery = null;
             stopConsensus();
             cancelDownload();

@@ -76,7 +76,7 @@ public final class SegmentStore {
     public ShardLog createLog(Membership membership) {
         ShardLog log = new ShardLog(
                 this,
-                new ShardState(0, 0, 0, 0, true, membership, null, List.of(), false, null),
+                new ShardState(0, 0, 0, 0, true, membership, null, List.of(), false, null, List.of()),
                 new EntryIndex(),
                 false);
         logs.put(membership.shardId(), log);

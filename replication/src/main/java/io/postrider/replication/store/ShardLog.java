@@ -1,5 +1,6 @@
 package io.postrider.replication.store;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.topology.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class ShardLog {
     private long lostIndex;
     private boolean isRecovering;
     private boolean hasDiverged;
+    private List<StateDigest> divergedDigests;
     private Membership committedMembership;
     private @Nullable LogPosition recoveryTarget;
     private Incarnations incarnations;
@@ -43,6 +45,7 @@ public final class ShardLog {
         committedMembership = state.membership();
         recoveryTarget = isDiskCurrent ? state.recoveryTarget() : null;
         hasDiverged = state.hasDiverged();
+        divergedDigests = state.divergedDigests();
         incarnations = new Incarnations(state.incarnations());
         memberIncarnations = incarnations.selectMembers(committedMembership);
         snapshot = state.snapshot();
@@ -136,8 +139,19 @@ public final class ShardLog {
         return hasDiverged;
     }
 
-    public void setDiverged(boolean isDiverged) {
-        hasDiverged = isDiverged;
+    public List<StateDigest> getDivergedDigests() {
+        return divergedDigests;
+    }
+
+    public void setDiverged(List<StateDigest> digests) {
+        hasDiverged = true;
+        divergedDigests = digests;
+        saveState();
+    }
+
+    public void clearDivergence() {
+        hasDiverged = false;
+        divergedDigests = List.of();
         saveState();
     }
 
@@ -283,6 +297,7 @@ public final class ShardLog {
         isRecovering = true;
         recoveryTarget = null;
         hasDiverged &= isHistoryValid;
+        divergedDigests = List.of();
         replaceContent(null);
     }
 
@@ -337,7 +352,8 @@ public final class ShardLog {
                 snapshot,
                 incarnations.entries(),
                 hasDiverged,
-                recoveryTarget);
+                recoveryTarget,
+                divergedDigests);
         LogPosition last = index.getLastPosition();
         return new LogRecord(
                 RecordType.SHARD_STATE, getShardId(), last.index(), last.term(), ShardState.CODEC.encode(state));

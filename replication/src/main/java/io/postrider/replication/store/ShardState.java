@@ -1,5 +1,6 @@
 package io.postrider.replication.store;
 
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.topology.Membership;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param membership the newest membership known to be committed, which may be ahead of the log
  * @param hasDiverged whether two members were found to have different histories
  * @param recoveryTarget the position that a recovering replica must reach, once its peers have answered
+ * @param divergedDigests the last state digests before the divergence, which a restart could not always compute again
  */
 record ShardState(
         long term,
@@ -24,6 +26,7 @@ record ShardState(
         @Nullable SnapshotInfo snapshot,
         List<Incarnations.Entry> incarnations,
         boolean hasDiverged,
-        @Nullable LogPosition recoveryTarget) {
+        @Nullable LogPosition recoveryTarget,
+        List<StateDigest> divergedDigests) {
     static final Codec<ShardState> CODEC = Codec.ofStored(ShardState.class);
 }

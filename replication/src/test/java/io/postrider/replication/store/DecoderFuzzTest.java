@@ -3,6 +3,7 @@ package io.postrider.replication.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Codec;
@@ -79,7 +80,7 @@ class DecoderFuzzTest {
                 new SnapshotInfo(1, 1, new LogPosition(1, 1), 9, 32, 1),
                 List.of(),
                 false,
-                null);
+                null, List.of(new StateDigest(1, 2, 3, 0, true)));
         ByteWriter records = new ByteWriter();
         RECORD_CODEC.write(records, new LogRecord(RecordType.SHARD_STATE, 7, 1, 1, ShardState.CODEC.encode(state)));
         RECORD_CODEC.write(records, new LogRecord(RecordType.DATA, 7, 2, 2, Slice.of(new byte[3])));

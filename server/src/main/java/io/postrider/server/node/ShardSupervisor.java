@@ -173,7 +173,8 @@ final class ShardSupervisor {
                 reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
                 status.waitReason(),
                 status.isLagging(),
-                transfer != null && transfer.isDelegate());
+                transfer != null && transfer.isDelegate(),
+                status.digests());
     }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {

@@ -50,11 +50,6 @@ final class LoopbackLog implements ReplicatedLog {
     }
 
     @Override
-    public void reportDivergence() {
-        throw new IllegalStateException("a single replica cannot diverge");
-    }
-
-    @Override
     public boolean isDiskFull() {
         return false;
     }
