@@ -1,5 +1,6 @@
 package io.postrider.cli;
 
+import io.postrider.cli.command.PrepareCommand;
 import io.postrider.bench.command.BenchCommand;
 import io.postrider.bench.command.DevicesCommand;
 import io.postrider.cli.cluster.ClusterCommand;
@@ -44,6 +45,7 @@ public final class Main {
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            PrepareCommand.class,
             DevicesCommand.class,
             BenchCommand.class,
             ConsoleCommand.class,

@@ -10,4 +10,9 @@ class CommandSelectionTest {
         assertThat(Main.createCommandLine("bench").getSubcommands()).containsOnlyKeys("bench", "node");
         assertThat(Main.createCommandLine("status").getSubcommands()).containsOnlyKeys("status");
     }
+
+    @Test
+    void helpListsTheCommandThatTheLauncherScriptRuns() {
+        assertThat(Main.createCommandLine("--help").getUsageMessage()).containsPattern("prepare +Create the class");
+    }
 }
