@@ -11,7 +11,7 @@ import java.util.List;
 public record ReaderOffsets(List<Long> recoveryOffsets) {
     static final ReaderOffsets IDENTITY = new ReaderOffsets(List.of());
 
-    public static final long GAP = 1_000_000_000_000L;
+    private static final long GAP = 1_000_000_000_000L;
 
     ReaderOffsets addRecovery(long endOffset) {
         return new ReaderOffsets(ImmutableLists.append(recoveryOffsets, endOffset));

@@ -1,6 +1,5 @@
 package io.postrider.simulator.history;
 
-import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.value.Values;
@@ -44,8 +43,12 @@ public final class SentMessage {
         IN_DOUBT
     }
 
-    /** The mailbox that accepted a message, and the record that it stored. */
-    public record Acceptance(MailboxHistory mailbox, ReceivedMessage record) {}
+    /**
+     * The mailbox that accepted a message, and the record that it stored.
+     *
+     * @param readerOffset the offset that handlers and subscribers must see, which jumps at each forced recovery
+     */
+    public record Acceptance(MailboxHistory mailbox, ReceivedMessage record, long readerOffset) {}
 
     SentMessage(int id, String mailbox, int paddingBytes, @Nullable SendStream stream, @Nullable Run origin) {
         this.id = id;
@@ -64,9 +67,8 @@ public final class SentMessage {
 
     /** Returns whether {@code seen} is the record that a mailbox stored for this message. */
     public boolean isAcceptedAs(ReceivedMessage seen) {
-        // Handlers see offsets that jump at each forced recovery.
         return acceptance != null
-                && acceptance.record().offset() == seen.offset() % ReaderOffsets.GAP
+                && acceptance.readerOffset() == seen.offset()
                 && hasEnvelopeOf(seen);
     }
 
