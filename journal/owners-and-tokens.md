@@ -32,6 +32,9 @@ That fails only if the network also loses the close. A generation from `POST /v1
 Copying all tokens to 2,000 nodes does not scale. A token therefore carries its signed patterns, and only revoked ids travel, with the controllers.
 A lease on that list would make sends depend on the catalog, so a revocation fails instead, and names the nodes that did not confirm it.
 
+A forced recovery of the catalog could lose revocations, and nodes then adopted its shorter list. A node now never drops a revoked id. It sends the
+missing ones to the catalog, and adopts the catalog's list only once that has them.
+
 Three local nodes and the clients on six cores, one run each:
 
 | | 20,000 mailboxes | 200,000 |

@@ -120,7 +120,7 @@ public final class CatalogShard implements ShardService {
                                         null, state.getRebalancing().version(), 0, 0, null)));
             case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
-            case ClusterRequest.ReportMembership _, ClusterRequest.RecreateShard _ ->
+            case ClusterRequest.ReportMembership _, ClusterRequest.RecreateShard _, ClusterRequest.RestoreRevocations _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
         }
     }

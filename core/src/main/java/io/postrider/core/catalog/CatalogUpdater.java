@@ -97,6 +97,7 @@ final class CatalogUpdater {
                 needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
             case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
+            case ClusterRequest.RestoreRevocations restore -> state.revokeTokens(restore.tokenIds());
             case ClusterRequest.PutController put -> state.putController(put.site(), put.source(), put.baseVersion());
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
             case ClusterRequest.PutRebalancing put -> state.putRebalancing(put.policy(), put.baseVersion());

@@ -164,4 +164,8 @@ public sealed interface ClusterRequest extends Request {
     /** Answered with {@code Revoked}. */
     @Tag(122)
     record RevokeTokens(List<Long> tokenIds) implements CatalogRequest {}
+
+    /** A node's revocations that a forced recovery of the catalog has lost, perhaps together with their tokens. */
+    @Tag(129)
+    record RestoreRevocations(List<Long> tokenIds) implements CatalogRequest {}
 }

@@ -1,5 +1,11 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.ClusterRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -69,6 +75,19 @@ class ReconciliationTest {
         loseChanges(() -> moveMailbox(destinationShardId), sourceShardId);
         assertThat(countMailboxes()).isEqualTo(1);
         assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
+    void revocationSurvivesTheRollbackOfTheCatalog() {
+        loseChanges(
+                () -> callCatalog(new ClusterRequest.RevokeTokens(List.of(DeviceToken.SHARED.id()))), ShardIds.CATALOG);
+        SimulatedMachine added = fixture.addSite("site-0", 1).getFirst();
+        added.start();
+        fixture.runFor(20_000);
+
+        assertThat(callCatalog(new ClusterRequest.ListTokens(0))).isEqualTo(new ClusterResponse.Tokens(List.of()));
+        assertThat(added.getNodes().getFirst().getRuntime().checkRevocation(Principal.SHARED_DEVICE))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
     }
 
     @Test
@@ -359,6 +378,12 @@ class ReconciliationTest {
         assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS)))
                 .containsAll(IntStream.of(shardIds).boxed().toList());
         assertThat(fixture.getStatus().degradedShards()).allMatch(shard -> shard.hasLeader(), "has a leader");
+    }
+
+    private Response callCatalog(ClusterRequest request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.getClient().router().callUntilAvailable(ShardIds.CATALOG, request, response::complete);
+        return fixture.await(response);
     }
 
     /** Returns a data shard that shares no machine with {@code otherId}, and whose recovery with it loses no whole shard. */

@@ -1,5 +1,7 @@
 package io.postrider.server.node.policy;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -39,6 +41,9 @@ public final class ControllerCache {
     private volatile Lease lease;
     private long requiredVersion;
 
+    /** Whether a forced recovery of the catalog may have lost revocations that this copy has. */
+    private boolean mayHaveLostRevocations;
+
     private record Copy(ControllerSet controllers, Map<String, String> sourcesBySite, LongSet revokedTokenIds) {}
 
     private record Lease(long renewAtNs, long expiresAtNs) {
@@ -53,7 +58,7 @@ public final class ControllerCache {
         file = new StateFile<>(environment, "controllers", CODEC);
         copy = createCopy(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
         lease = new Lease(loop.getNanoTime(), loop.getNanoTime());
-        refresher = new CacheRefresher(loop, this::renewLease, () -> getVersion() < requiredVersion);
+        refresher = new CacheRefresher(loop, this::renewLease, () -> getVersion() < requiredVersion || mayHaveLostRevocations);
     }
 
     public long getVersion() {
@@ -77,6 +82,7 @@ public final class ControllerCache {
     /** Returns whether the copy has reached {@code version}, and starts to fetch it if not. Call it on loop 0. */
     public boolean requireVersion(long version) {
         requiredVersion = version;
+        mayHaveLostRevocations |= version < getVersion() && !copy.revokedTokenIds().isEmpty();
         refresher.catchUp();
         return getVersion() >= version;
     }
@@ -116,7 +122,9 @@ public final class ControllerCache {
     void offerCopy(ControllerSet controllers, EventLoop callerLoop, Runnable onDone) {
         loop.execute(() -> {
             if (controllers.version() > getVersion()) {
-                replaceCopy(controllers);
+                List<Long> revokedIds = new LongArrayList(controllers.revokedTokenIds());
+                revokedIds.addAll(listLostRevocations(controllers));
+                replaceCopy(new ControllerSet(controllers.version(), controllers.controllers(), revokedIds));
             }
             callerLoop.execute(onDone);
         });
@@ -128,6 +136,13 @@ public final class ControllerCache {
         catalog.callCatalog(new ClusterRequest.GetControllers(knownVersion), response -> {
             if (response instanceof ClusterResponse.ControllerLease grant) {
                 ControllerSet controllers = grant.controllers();
+                List<Long> lostIds = controllers == null ? List.of() : listLostRevocations(controllers);
+                mayHaveLostRevocations = !lostIds.isEmpty();
+                if (mayHaveLostRevocations) {
+                    // The copy stays until a later fetch finds them in the catalog, so a restart repeats this.
+                    catalog.callCatalog(new ClusterRequest.RestoreRevocations(lostIds), _ -> callback.accept(false));
+                    return;
+                }
                 // The catalog's version is lower after a loss of data, or if a peer has meanwhile supplied a newer one.
                 if (controllers != null && (getVersion() == knownVersion || controllers.version() > getVersion())) {
                     replaceCopy(controllers);
@@ -137,6 +152,13 @@ public final class ControllerCache {
             }
             callback.accept(!(response instanceof Failure));
         });
+    }
+
+    /** Returns the revocations of this copy that {@code controllers} lacks. */
+    private List<Long> listLostRevocations(ControllerSet controllers) {
+        LongSet lostIds = new LongOpenHashSet(copy.revokedTokenIds());
+        controllers.revokedTokenIds().forEach(tokenId -> lostIds.remove(tokenId.longValue()));
+        return new LongArrayList(lostIds);
     }
 
     private void replaceCopy(ControllerSet controllers) {
