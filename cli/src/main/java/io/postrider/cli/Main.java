@@ -1,6 +1,5 @@
 package io.postrider.cli;
 
-import io.postrider.cli.command.PrepareCommand;
 import io.postrider.bench.command.BenchCommand;
 import io.postrider.bench.command.DevicesCommand;
 import io.postrider.cli.cluster.ClusterCommand;
@@ -8,6 +7,7 @@ import io.postrider.cli.cluster.InitCommand;
 import io.postrider.cli.cluster.NodeCommand;
 import io.postrider.cli.command.DrainCommand;
 import io.postrider.cli.command.LogsCommand;
+import io.postrider.cli.command.PrepareCommand;
 import io.postrider.cli.command.RecoverCommand;
 import io.postrider.cli.command.RunCommand;
 import io.postrider.cli.command.SendCommand;

@@ -1,6 +1,5 @@
 package io.postrider.core.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
@@ -8,6 +7,7 @@ import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A log entry of the catalog. */
 public sealed interface CatalogCommand {

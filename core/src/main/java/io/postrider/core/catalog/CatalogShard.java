@@ -1,12 +1,12 @@
 package io.postrider.core.catalog;
 
-import io.postrider.core.log.DigestTimer;
-import io.postrider.core.log.StateSampler;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.log.DigestTimer;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
+import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -120,7 +120,9 @@ public final class CatalogShard implements ShardService {
                                         null, state.getRebalancing().version(), 0, 0, null)));
             case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
-            case ClusterRequest.ReportMembership _, ClusterRequest.RecreateShard _, ClusterRequest.RestoreRevocations _ ->
+            case ClusterRequest.ReportMembership _,
+                    ClusterRequest.RecreateShard _,
+                    ClusterRequest.RestoreRevocations _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
         }
     }

@@ -1,9 +1,8 @@
 package io.postrider.core.catalog;
 
-import java.util.function.Consumer;
-import io.postrider.core.log.StateSampler;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
+import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

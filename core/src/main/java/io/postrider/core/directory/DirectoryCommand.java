@@ -1,7 +1,7 @@
 package io.postrider.core.directory;
 
-import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.core.code.CodeTable;
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;

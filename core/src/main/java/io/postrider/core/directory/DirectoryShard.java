@@ -1,11 +1,11 @@
 package io.postrider.core.directory;
 
-import io.postrider.core.log.DigestTimer;
-import io.postrider.core.log.StateSampler;
 import io.postrider.core.code.CodeServer;
 import io.postrider.core.context.ShardContext;
+import io.postrider.core.log.DigestTimer;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
+import io.postrider.core.log.StateSampler;
 import io.postrider.core.name.Glob;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;

@@ -1,9 +1,9 @@
 package io.postrider.core.directory;
 
-import io.postrider.core.log.StateSampler;
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
+import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;

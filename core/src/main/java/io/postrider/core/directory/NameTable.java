@@ -78,7 +78,8 @@ final class NameTable {
     String sampleEntries(String afterName, StateSampler sampler) {
         sampler.addNumber(locations.size());
         int scannedCount = 0;
-        for (Map.Entry<String, MailboxLocation> entry : locations.tailMap(afterName, false).entrySet()) {
+        for (Map.Entry<String, MailboxLocation> entry :
+                locations.tailMap(afterName, false).entrySet()) {
             sampler.addText(entry.getKey());
             sampler.addNumber(entry.getValue().mailboxId());
             sampler.addNumber(entry.getValue().shardId());

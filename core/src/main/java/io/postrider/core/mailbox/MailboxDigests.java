@@ -1,10 +1,10 @@
 package io.postrider.core.mailbox;
 
-import java.util.AbstractList;
-import java.util.Arrays;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.model.DeadLetter;
+import java.util.AbstractList;
+import java.util.Arrays;
 
 /**
  * Hashes mailboxes for the comparison of replicas. It does not hash their stored form, because a field that format 1 lacked may

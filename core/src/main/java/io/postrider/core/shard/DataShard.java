@@ -1,6 +1,5 @@
 package io.postrider.core.shard;
 
-import io.postrider.core.state.Command;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.log.ReplicatedLog;
@@ -9,6 +8,7 @@ import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.shard.term.EntryBuffer;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardCounters;
+import io.postrider.core.state.Command;
 import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
 import io.postrider.core.state.ShardListener;

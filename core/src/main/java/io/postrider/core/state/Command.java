@@ -1,12 +1,12 @@
 package io.postrider.core.state;
 
-import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -89,7 +89,8 @@ public sealed interface Command {
 
     /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
     @Tag(5)
-    record Sweep(int bucket, boolean keepsNumbering, @Nullable StateDigest previousDigest) implements Command {
+    record Sweep(
+            int bucket, boolean keepsNumbering, @Nullable StateDigest previousDigest) implements Command {
         public Sweep(int bucket) {
             this(bucket, true, null);
         }

@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import java.util.function.ObjLongConsumer;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.Handler;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies commands to a shard. No command fails: one whose precondition no longer holds changes nothing. */

@@ -1,10 +1,10 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.MailboxDigests;
-import java.util.ArrayList;
 import io.postrider.core.log.StateSampler;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxDigests;
 import io.postrider.core.mailbox.Route;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

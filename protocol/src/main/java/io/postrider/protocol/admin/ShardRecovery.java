@@ -123,7 +123,8 @@ final class ShardRecovery {
                         (LocatedReplica replica) -> replica.report().lastLogTerm())
                 .thenComparingLong(replica -> replica.report().lastLogIndex())
                 .thenComparingLong(LocatedReplica::nodeId);
-        List<LocatedReplica> candidates = mode == RecoveryMode.TRUST_DISKS ? replicas : StateMajority.selectReplicas(replicas);
+        List<LocatedReplica> candidates =
+                mode == RecoveryMode.TRUST_DISKS ? replicas : StateMajority.selectReplicas(replicas);
         candidates.stream()
                 .sorted(logOrder.reversed())
                 .limit(mode == RecoveryMode.TRUST_DISKS ? replicas.size() : 1)

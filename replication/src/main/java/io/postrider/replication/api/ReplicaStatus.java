@@ -1,7 +1,7 @@
 package io.postrider.replication.api;
 
-import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.StateDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.postrider.replication.host;
 
-import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.Replica;
@@ -68,7 +68,8 @@ final class ReplicaHandle implements Replica {
     @Override
     public ReplicaStatus getStatus() {
         return replica == null
-                ? new ReplicaStatus(ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", true, List.of(), List.of())
+                ? new ReplicaStatus(
+                        ReplicaStatus.ReplicaRole.RECOVERING, 0, 0, 0, 0, 0, "starting", true, List.of(), List.of())
                 : replica.getStatus();
     }
 

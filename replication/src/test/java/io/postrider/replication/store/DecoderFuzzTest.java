@@ -80,7 +80,8 @@ class DecoderFuzzTest {
                 new SnapshotInfo(1, 1, new LogPosition(1, 1), 9, 32, 1),
                 List.of(),
                 false,
-                null, List.of(new StateDigest(1, 2, 3, 0, true)));
+                null,
+                List.of(new StateDigest(1, 2, 3, 0, true)));
         ByteWriter records = new ByteWriter();
         RECORD_CODEC.write(records, new LogRecord(RecordType.SHARD_STATE, 7, 1, 1, ShardState.CODEC.encode(state)));
         RECORD_CODEC.write(records, new LogRecord(RecordType.DATA, 7, 2, 2, Slice.of(new byte[3])));

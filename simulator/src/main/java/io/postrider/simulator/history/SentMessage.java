@@ -67,9 +67,7 @@ public final class SentMessage {
 
     /** Returns whether {@code seen} is the record that a mailbox stored for this message. */
     public boolean isAcceptedAs(ReceivedMessage seen) {
-        return acceptance != null
-                && acceptance.readerOffset() == seen.offset()
-                && hasEnvelopeOf(seen);
+        return acceptance != null && acceptance.readerOffset() == seen.offset() && hasEnvelopeOf(seen);
     }
 
     /** Like {@link #isAcceptedAs}, but ignores the offset, which a replay changes. */

@@ -176,7 +176,8 @@ public final class ShadowShard implements ShardListener {
                 continue;
             }
             SentMessage message = history.identifyMessage(record.body());
-            SentMessage.Acceptance acceptance = new SentMessage.Acceptance(mailbox, record, changed.readerOffsets.toReaderOffset(offset));
+            SentMessage.Acceptance acceptance =
+                    new SentMessage.Acceptance(mailbox, record, changed.readerOffsets.toReaderOffset(offset));
             history.publish(listener -> listener.onMessageAccepted(message, acceptance));
             if (message.stream != null) {
                 message.stream.acceptedCount++;

@@ -49,8 +49,8 @@ class StateDivergenceTest {
         int shardId = ShardIds.getDirectoryShard(MAILBOX);
         MailboxLocation wrong = new MailboxLocation(location.mailboxId(), location.shardId(), location.epoch() + 1);
         findReplica(shardId, machineIndex)
-                .corruptState(DirectoryCommand.CODEC.encode(
-                        new DirectoryCommand.ChangeLocations(List.of(new NamedLocation(MAILBOX, wrong)), List.of(), List.of())));
+                .corruptState(DirectoryCommand.CODEC.encode(new DirectoryCommand.ChangeLocations(
+                        List.of(new NamedLocation(MAILBOX, wrong)), List.of(), List.of())));
 
         assertStopAndRecovery(shardId);
     }

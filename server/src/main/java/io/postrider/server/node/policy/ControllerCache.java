@@ -1,7 +1,5 @@
 package io.postrider.server.node.policy;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -15,9 +13,11 @@ import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.discovery.CatalogClient;
 import io.postrider.server.node.support.CacheRefresher;
 import io.postrider.server.node.support.StateFile;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +58,8 @@ public final class ControllerCache {
         file = new StateFile<>(environment, "controllers", CODEC);
         copy = createCopy(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
         lease = new Lease(loop.getNanoTime(), loop.getNanoTime());
-        refresher = new CacheRefresher(loop, this::renewLease, () -> getVersion() < requiredVersion || mayHaveLostRevocations);
+        refresher = new CacheRefresher(
+                loop, this::renewLease, () -> getVersion() < requiredVersion || mayHaveLostRevocations);
     }
 
     public long getVersion() {
@@ -82,7 +83,8 @@ public final class ControllerCache {
     /** Returns whether the copy has reached {@code version}, and starts to fetch it if not. Call it on loop 0. */
     public boolean requireVersion(long version) {
         requiredVersion = version;
-        mayHaveLostRevocations |= version < getVersion() && !copy.revokedTokenIds().isEmpty();
+        mayHaveLostRevocations |=
+                version < getVersion() && !copy.revokedTokenIds().isEmpty();
         refresher.catchUp();
         return getVersion() >= version;
     }
