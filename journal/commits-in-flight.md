@@ -33,7 +33,7 @@ The same load with a Java handler still had an `OutOfMemoryError` in three of th
 once, and each thread's validating reader retained its last one. The encoder now checks the free heap as it writes, and none of five runs
 had one. Two of those made dead letters, probably because a failed run freed enough heap to end the shortage before the scheduler saw the
 failure. Any refusal during a batch now postpones its failures. Six more runs had no halt and no dead letter, but one logged an
-`OutOfMemoryError` that the node survived. Java runs and encoders on several threads still allocate at once, without a reservation.
+`OutOfMemoryError` that the node survived. Java handlers have since moved to [worker processes](java-worker.md).
 
 A shard without a quorum kept its large result in the node's window, so the large results of all other shards waited until it resigned.
 After 250 ms a result now passes the earlier ones, if three copies of all of them fit in the heap.

@@ -11,14 +11,11 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
-import io.postrider.script.jvm.JavaRuntime;
 import io.postrider.script.remote.CodePreparer;
+import io.postrider.script.remote.JavaEngines;
 import io.postrider.script.remote.JavaScriptEngines;
-import io.postrider.script.worker.EngineFactory;
 import io.postrider.script.worker.LiveGroup;
-import io.postrider.script.worker.ProcessServices;
 import io.postrider.script.worker.RecentCache;
-import io.postrider.script.worker.Watchdog;
 import io.postrider.transport.TransportLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,22 +23,22 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the user code of one node: JavaScript in worker processes, and Java on threads of the node. */
+/** Runs the user code of one node in worker processes. */
 public final class ScriptRuntime implements AutoCloseable {
     private final Limits limits;
-    private final Watchdog watchdog = new Watchdog();
     private final JavaScriptEngines javaScript;
-    private final EngineFactory java;
+    private final JavaEngines java;
 
     public ScriptRuntime(Limits limits) {
         this.limits = limits;
         javaScript = new JavaScriptEngines(limits);
-        java = new EngineFactory(new ProcessServices(limits, watchdog, JavaRuntime.createFactory(limits)));
+        java = new JavaEngines(limits);
     }
 
     /** Returns an engine for use on {@code loop}, whose handlers see {@code node} as {@code ctx.location}. */
     public HandlerEngine createHandlerEngine(TransportLoop loop, NodeInfo node) {
         CodePreparer preparer = javaScript.createPreparer(loop, node);
+        JavaEngines.Preparer javaPreparer = java.createPreparer(loop, node);
         // On one core, an isolate per shard adds no parallelism.
         boolean sharesIsolate = Runtime.getRuntime().availableProcessors() == 1;
         Function<IntPredicate, HandlerWorker> sharedWorkers = javaScript.createSharedWorkerFactory(loop, node);
@@ -53,7 +50,7 @@ public final class ScriptRuntime implements AutoCloseable {
                         sharesIsolate && preemptive
                                 ? sharedWorkers
                                 : isOwnSlot -> javaScript.openWorker(loop, node, preemptive, isOwnSlot),
-                        isOwnSlot -> java.openWorker(loop::execute, node, preemptive, isOwnSlot));
+                        isOwnSlot -> java.openWorker(loop, node, preemptive, isOwnSlot));
             }
 
             @Override
@@ -76,12 +73,10 @@ public final class ScriptRuntime implements AutoCloseable {
             @Override
             public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
                 String paramsRefusal = checkParams(definition);
-                Consumer<@Nullable String> onChecked = reason ->
-                        callback.accept(reason == null ? null : new Failure(ErrorCode.INVALID_ARGUMENT, reason));
                 if (paramsRefusal != null) {
-                    loop.execute(() -> onChecked.accept(paramsRefusal));
+                    loop.execute(() -> callback.accept(new Failure(ErrorCode.INVALID_ARGUMENT, paramsRefusal)));
                 } else if (MixedWorker.isJava(definition)) {
-                    java.prepare(loop::execute, node, definition, sampleRecords, onChecked);
+                    javaPreparer.prepareCode(definition, sampleRecords, callback);
                 } else {
                     preparer.prepareCode(definition, false, callback);
                 }
@@ -93,10 +88,10 @@ public final class ScriptRuntime implements AutoCloseable {
         return javaScript.createControllerEvaluator(loop, node);
     }
 
-    /** Ends all threads and processes without waiting for them. */
+    /** Ends all processes without waiting for them. */
     @Override
     public void close() {
-        watchdog.close();
+        java.close();
         javaScript.close();
     }
 

@@ -28,9 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 public class JavaHandlerTest {
-    /** Holds the run of {@link JarGroup} that ignores interrupts. */
-    public static final Semaphore RELEASE = new Semaphore(0);
-
     private static final String SOURCE = """
             import io.postrider.protocol.handler.*; import java.util.*;
             public class Check implements HandlerGroup<Map<String, Object>> {
@@ -71,7 +68,7 @@ public class JavaHandlerTest {
             long amount = message.getBodyReader().readLong();
             context.getBriefcase()[0] += amount;
             if (amount < 0) {
-                RELEASE.acquireUninterruptibly();
+                new Semaphore(0).acquireUninterruptibly();
             }
         }
     }
@@ -126,7 +123,6 @@ public class JavaHandlerTest {
                             TaskResult.Failed.class,
                             failure -> assertThat(failure.message()).contains("timed out"));
             group.commit(4);
-            RELEASE.release();
             group.commit(1);
             assertThat(group.getBriefcase()).isEqualTo(10);
         }

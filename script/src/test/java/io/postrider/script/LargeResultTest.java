@@ -10,6 +10,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
 import io.postrider.script.worker.HeapGuard;
 import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
@@ -97,21 +98,30 @@ class LargeResultTest {
                 import io.postrider.protocol.handler.*;
                 import java.util.*;
                 public class Growing implements HandlerGroup<Map<String, Object>> {
+                    static final transient List<Object> LIVE_DATA = new ArrayList<>();
                     public Map<String, Object> createBriefcase(Object params) { return new LinkedHashMap<>(); }
                     public void onMessage(HandlerMessage message, HandlerContext<Map<String, Object>> context) {
+                        if (message.getBodyReader().readLong() == 1) {
+                            LIVE_DATA.add(new byte[(int) (Runtime.getRuntime().maxMemory() >> 10) / 100 * 7][1024]);
+                            return;
+                        }
                         context.getBriefcase().put("lines", new ArrayList<>(Collections.nCopies(2000, ".".repeat(100_000))));
                     }
                 }""";
         GroupCode code =
                 new GroupCode(GroupCode.Language.JAVA_SOURCE, source.getBytes(StandardCharsets.UTF_8), "Growing", -1);
-        byte[][] liveData = new byte[(int) (Runtime.getRuntime().maxMemory() >> 10) / 100 * 70][1024];
-        try (TestGroup group = new TestGroup(Fixtures.defineGroup(code, Map.of(), 60_000))) {
+        // The runtime is the test's own, because its worker keeps the live data.
+        try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT);
+                TestGroup group = new TestGroup(
+                        runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE),
+                        Fixtures.defineGroup(code, Map.of(), 60_000))) {
+            for (int count = 0; count < 10; count++) {
+                group.commit(1);
+            }
             assertThat(group.handle(0))
                     .isInstanceOfSatisfying(
                             TaskResult.Failed.class,
                             failed -> assertThat(failed.message()).contains("the node's heap has no space to copy it"));
-        } finally {
-            Reference.reachabilityFence(liveData);
         }
     }
 

@@ -3,6 +3,7 @@ package io.postrider.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -18,7 +19,7 @@ import java.util.List;
 
 /** One attached group on its own worker, with the committed state that a shard would keep. */
 public final class TestGroup implements AutoCloseable {
-    private final HandlerWorker worker = Fixtures.ENGINE.openWorker(false);
+    private final HandlerWorker worker;
     private GroupDefinition definition;
     private BriefcaseChange committed;
     private boolean loaded;
@@ -30,6 +31,11 @@ public final class TestGroup implements AutoCloseable {
     }
 
     public TestGroup(GroupDefinition definition) {
+        this(Fixtures.ENGINE, definition);
+    }
+
+    public TestGroup(HandlerEngine engine, GroupDefinition definition) {
+        worker = engine.openWorker(false);
         this.definition = definition;
         assertThat(runEvent(Handler.ATTACH)).isInstanceOf(TaskResult.Committed.class);
         assertThat(committed).isNotNull();

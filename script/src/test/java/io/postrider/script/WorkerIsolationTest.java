@@ -3,6 +3,7 @@ package io.postrider.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -21,9 +22,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerIsolationTest {
+    /** Two crashes until the worker announces its tasks, and three until one fails. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
     private static final GroupDefinition COUNTER =
             Fixtures.defineGroup("{ onMessage(message, ctx) { ctx.briefcase++; } }");
 
@@ -47,6 +52,29 @@ class WorkerIsolationTest {
                         failure -> assertThat(failure.message()).containsAnyOf("timeoutMs is 100", "out of memory"));
         Fixtures.LOOP.execute(shared::close);
         Fixtures.LOOP.execute(dedicated::close);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            java.util.List<Object> all = new java.util.ArrayList<>(); while (true) all.add(new long[1 << 20]); | out of memory
+            Object all = new long[1 << 12][1 << 20];                                                        | out of memory
+            java.util.stream.Stream.generate(StringBuilder::new).toList();                                  | out of memory
+            System.exit(1);                                                                                 | ended its worker process
+            """)
+    void javaHandlerThatFillsTheHeapOrExitsFailsOnlyItsOwnRun(String statement, String expected) {
+        GroupDefinition faulty = defineJavaGroup(statement);
+        try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT)) {
+            HandlerEngine engine = runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE);
+            HandlerWorker shared = engine.openWorker(true);
+
+            assertThat(runUntilNotEvicted(shared, faulty, Values.encode(0))).isEqualTo(new TaskResult.Preempted(0, 0));
+            assertThat(runUntilNotEvicted(shared, defineJavaGroup(""), Values.encode(0)))
+                    .isInstanceOf(TaskResult.Committed.class);
+            assertThat(runUntilNotEvicted(engine.openWorker(false), faulty, Values.encode(0)))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failure -> assertThat(failure.message()).contains(expected));
+        }
     }
 
     @Test
@@ -106,12 +134,21 @@ class WorkerIsolationTest {
     }
 
     /** The shared process may be replaced at any time after an earlier test's run. */
+    private static GroupDefinition defineJavaGroup(String statement) {
+        return JavaHandlerTest.defineSource("""
+                import io.postrider.protocol.handler.*;
+                public class Check implements HandlerGroup<Object> {
+                    public Object createBriefcase(Object params) { return 0; }
+                    public void onMessage(HandlerMessage message, HandlerContext<Object> context) { %s }
+                }""".formatted(statement), 60_000);
+    }
+
     private static TaskResult runUntilNotEvicted(HandlerWorker worker, GroupDefinition definition, byte[] body) {
         for (int attemptCount = 1; ; attemptCount++) {
             WorkBatch batch = createBatch(body);
             batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, new BriefcaseChange.Whole(Values.encode(41))));
             Fixtures.runBatch(worker, batch);
-            if (attemptCount == 3 || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
+            if (attemptCount == MAX_ATTEMPT_COUNT || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
                 return batch.results.getFirst();
             }
         }

@@ -29,7 +29,7 @@ public final class WorkBatch {
     /** The code whose runs the worker has found to be slow. */
     public final List<String> slowCodeHashes = new ArrayList<>();
 
-    /** The code of a run that could only be stopped by discarding every slot of the worker. */
+    /** The code of a run that filled the worker's heap, or could only be stopped by discarding every slot. */
     public final List<String> destructiveCodeHashes = new ArrayList<>();
 
     private List<Task> tasks = new ArrayList<>();

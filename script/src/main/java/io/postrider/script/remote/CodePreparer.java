@@ -3,7 +3,7 @@ package io.postrider.script.remote;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.TaskResult;
-import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.script.definition.DefinitionChecker;
@@ -60,7 +60,7 @@ public final class CodePreparer {
                 callbacksByRequest.computeIfAbsent(request, _ -> new ArrayList<>());
         callbacks.add(callback);
         if (callbacks.size() == 1 && isAttached) {
-            evaluateCode(request, definition, 1);
+            evaluateCode(request, definition);
         } else if (callbacks.size() == 1) {
             analysisExecutor.execute(() -> analyzeCode(request, definition));
         }
@@ -71,23 +71,19 @@ public final class CodePreparer {
             DefinitionChecker.checkSource(
                     DefinitionChecker.normalizeText(new String(definition.code().content(), StandardCharsets.UTF_8)),
                     RemoteControllers.createSourceMap(definition));
-            loop.execute(() -> evaluateCode(request, definition, 1));
+            loop.execute(() -> evaluateCode(request, definition));
         } catch (RuntimeException | StackOverflowError refusal) {
             loop.execute(() -> reportOutcome(request, createRefusal(FailureText.describeFailure(refusal))));
         }
     }
 
-    private void evaluateCode(Request request, GroupDefinition definition, int attemptNumber) {
-        WorkBatch batch = RemoteWorker.createEvaluation(definition);
-        worker.submit(batch, () -> {
-            TaskResult result = batch.results.isEmpty() ? null : batch.results.getFirst();
+    private void evaluateCode(Request request, GroupDefinition definition) {
+        worker.evaluateCode(definition, Slice.EMPTY, result -> {
             if (result == null || (request.isAttached() && result instanceof TaskResult.Failed)) {
                 isAcceptedByCodeHash.put(definition.codeHash(), !request.isAttached());
                 reportOutcome(request, null);
             } else if (result instanceof TaskResult.Failed failure) {
                 reportOutcome(request, createRefusal(StackTraces.prependLocation(failure.stack(), failure.message())));
-            } else if (attemptNumber < MAX_ATTEMPT_COUNT) {
-                evaluateCode(request, definition, attemptNumber + 1);
             } else {
                 reportOutcome(request, HandlerEngine.WORKER_UNAVAILABLE);
             }

@@ -28,7 +28,7 @@ public final class JavaScriptEngines implements AutoCloseable {
 
     public JavaScriptEngines(Limits limits) {
         this.limits = limits;
-        pool = new ProcessPool(limits);
+        pool = new ProcessPool(WorkerKind.JAVASCRIPT, limits);
     }
 
     /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. */

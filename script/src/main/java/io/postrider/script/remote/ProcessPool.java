@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The worker processes of a node: one that most workers share, and one for each worker of long runs. Thread-safe. */
 final class ProcessPool {
+    final WorkerKind kind;
+
     private final Limits limits;
     private final List<WorkerProcess> processes = new ArrayList<>();
     private final ArrayDeque<WorkerProcess> idleProcesses = new ArrayDeque<>();
     private @Nullable WorkerProcess sharedProcess;
     private boolean isClosed;
 
-    ProcessPool(Limits limits) {
+    ProcessPool(WorkerKind kind, Limits limits) {
+        this.kind = kind;
         this.limits = limits;
     }
 
@@ -39,8 +42,8 @@ final class ProcessPool {
         processes.forEach(WorkerProcess::kill);
     }
 
-    private WorkerProcess startProcess(boolean hasLowPriority) {
-        WorkerProcess process = new WorkerProcess(limits, hasLowPriority, this::replaceProcess);
+    private WorkerProcess startProcess(boolean isDedicated) {
+        WorkerProcess process = new WorkerProcess(kind, limits, isDedicated, this::replaceProcess);
         processes.removeIf(earlier -> !earlier.isUsable());
         processes.add(process);
         if (isClosed) {

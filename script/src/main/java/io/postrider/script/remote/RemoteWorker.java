@@ -8,6 +8,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,34 @@ final class RemoteWorker implements HandlerWorker {
         return batch;
     }
 
+    /**
+     * Evaluates {@code definition}, again if the isolate is lost. {@code callback} gets null after a success. Only Java code runs
+     * on {@code sampleRecords}.
+     */
+    void evaluateCode(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable TaskResult> callback) {
+        evaluateCode(definition, sampleRecords, 1, callback);
+    }
+
+    private void evaluateCode(
+            GroupDefinition definition,
+            Slice sampleRecords,
+            int attemptNumber,
+            Consumer<@Nullable TaskResult> callback) {
+        WorkBatch batch = createEvaluation(definition);
+        batch.records.writeRaw(sampleRecords.array(), sampleRecords.offset(), sampleRecords.length());
+        submit(batch, () -> {
+            TaskResult result = batch.results.isEmpty() ? null : batch.results.getFirst();
+            if (result == null
+                    || result instanceof TaskResult.Failed
+                    || attemptNumber == CodePreparer.MAX_ATTEMPT_COUNT) {
+                callback.accept(result);
+            } else {
+                // The samples may have ended the process.
+                evaluateCode(definition, Slice.EMPTY, attemptNumber + 1, callback);
+            }
+        });
+    }
+
     @Override
     public void submit(WorkBatch batch, Runnable onComplete) {
         submissions.add(new Submission(batch, onComplete));
@@ -129,8 +159,7 @@ final class RemoteWorker implements HandlerWorker {
         private final WorkerProcess process;
         private final ResultAdmission admission = new ResultAdmission(loop);
         private final SlotTable slots = new SlotTable();
-        private final RequestWriter requests = new RequestWriter(slots, location, mode == Mode.DEDICATED);
-        private final ResultReader results = new ResultReader(slots, requests::unloadSlot);
+        private final BatchCodec codec = pool.kind.createCodec(slots, location, mode == Mode.DEDICATED);
         private @Nullable LocalSocket socket;
         private boolean isConnected;
         private boolean isRunning;
@@ -182,7 +211,7 @@ final class RemoteWorker implements HandlerWorker {
             Frame frame = FRAME_CODEC.read(input);
             if (frame == Frame.RESULTS) {
                 batch.runTimeMs = input.readInt();
-                results.readResults(input, batch);
+                codec.readResults(input, batch);
                 isRunning = false;
                 suspectTaskIndex = -1;
                 return () -> {
@@ -232,8 +261,7 @@ final class RemoteWorker implements HandlerWorker {
             // The worker reports only a long run by itself, so a run that crashes it at once would never be found.
             boolean announcesTasks =
                     (mode == Mode.AUXILIARY && ownsProcess) || (unexplainedCrashCount > 1 && hasRecentCrash());
-            requests.sendBatch(
-                    Objects.requireNonNull(socket), batch, isOwnSlot, mode == Mode.PREEMPTIVE, announcesTasks);
+            codec.sendBatch(Objects.requireNonNull(socket), batch, isOwnSlot, mode == Mode.PREEMPTIVE, announcesTasks);
             if (!isCheckScheduled) {
                 checkProgress();
             }
@@ -268,6 +296,7 @@ final class RemoteWorker implements HandlerWorker {
         /** Counts checks and not elapsed time, so that a pause of this node is not blamed on the worker. */
         private void checkProgress() {
             isCheckScheduled = connection == this && isRunning;
+            silentSeconds = admission.isWaiting() ? 0 : silentSeconds;
             if (isCheckScheduled && silentSeconds++ == MAX_SILENT_SECONDS) {
                 process.kill();
             } else if (isCheckScheduled) {
@@ -312,7 +341,7 @@ final class RemoteWorker implements HandlerWorker {
                     suspectTaskIndex,
                     completedCount,
                     reason,
-                    StackTraces.formatStack(suspectFrame, entry.definition, task.handler));
+                    codec.formatStack(suspectFrame, entry.definition, task.handler));
         }
 
         private void addCodeHash(WorkBatch batch, int taskIndex, List<String> codeHashes) {

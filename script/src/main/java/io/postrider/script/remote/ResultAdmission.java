@@ -49,6 +49,10 @@ final class ResultAdmission {
         socket.send(List.of(length.toSlice(), Slice.of(reason)));
     }
 
+    boolean isWaiting() {
+        return retry != Cancellable.NONE;
+    }
+
     /** Also abandons a request that is still waiting. */
     void releaseReservation() {
         retry.cancel();

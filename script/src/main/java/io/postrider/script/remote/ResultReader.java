@@ -10,7 +10,6 @@ import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import io.postrider.script.v8.WorkerProtocol.Item;
 import io.postrider.script.worker.FailureText;
-import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,7 +115,7 @@ final class ResultReader {
             byte[] page = input.readBytes();
             pages.add(new BriefcaseChange.KeyChange(key, page.length == 0 ? null : page));
         }
-        resizeBriefcase(entry, input.readVarLong());
+        entry.resizeBriefcase(input.readVarLong());
         entry.value = null;
         return pages.isEmpty() ? null : new BriefcaseChange.Patch(form == BriefcaseForm.ALL_PAGES, pages);
     }
@@ -125,7 +124,7 @@ final class ResultReader {
         if (Arrays.equals(entry.value, value)) {
             return null;
         }
-        resizeBriefcase(entry, value.length);
+        entry.resizeBriefcase(value.length);
         // Retaining each new value would make every young collection copy the briefcases of all active groups.
         if (entry.value != null && entry.value.length == value.length) {
             System.arraycopy(value, 0, entry.value, 0, value.length);
@@ -133,10 +132,5 @@ final class ResultReader {
             entry.value = value.clone();
         }
         return new BriefcaseChange.Whole(value);
-    }
-
-    private static void resizeBriefcase(SlotTable.Entry entry, long byteCount) {
-        HeapGuard.checkBriefcaseGrowth(entry.byteCount, byteCount);
-        entry.byteCount = byteCount;
     }
 }

@@ -2,6 +2,8 @@ package io.postrider.script.remote;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.script.worker.HeapGuard;
+import io.postrider.script.worker.LimitExceededException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,12 @@ final class SlotTable {
         Entry(String mailbox, GroupDefinition definition) {
             this.mailbox = mailbox;
             this.definition = definition;
+        }
+
+        /** Throws {@link LimitExceededException} if the node's heap has no space for the growth. */
+        void resizeBriefcase(long newByteCount) {
+            HeapGuard.checkBriefcaseGrowth(byteCount, newByteCount);
+            byteCount = newByteCount;
         }
     }
 

@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One child JVM that runs {@link WorkerMain}. A thread of its own starts and observes it, so no method blocks. */
+/** One child JVM that runs handlers. A thread of its own starts and observes it, so no method blocks. */
 final class WorkerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcess.class);
     private static final String DIRECTORY_PREFIX = "postrider-worker-";
@@ -31,24 +31,12 @@ final class WorkerProcess {
     private static final int SIGTERM_STATUS = 128 + 15;
     private static final long NODE_HEAP_MIB = Runtime.getRuntime().maxMemory() >> 20;
 
-    /** The JVM does little work, so these favor its start-up time and footprint, and stop its periodic threads. */
     private static final List<String> JVM_OPTIONS = List.of(
-            "-Xms8m",
-            "-Xmn2m",
-            "-Xmx512m",
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:CICompilerCount=1",
-            "-XX:CompileThresholdScaling=5",
             "-XX:-UsePerfData",
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:AsyncDeflationInterval=0",
             "-Xlog:disable",
             "-XX:+SuppressFatalErrorMessage",
             "-XX:-CreateCoredumpOnCrash",
-            "--enable-native-access=ALL-UNNAMED",
-            // Javet asks for the host name, which would otherwise wait for a name server.
-            "-Djdk.net.hosts.file=/dev/null");
+            "--enable-native-access=ALL-UNNAMED");
 
     /** The socket, once the process accepts connections. */
     final CompletableFuture<Path> socketPath = new CompletableFuture<>();
@@ -59,10 +47,10 @@ final class WorkerProcess {
     private volatile boolean isKilledExternally;
 
     /** {@code onStuck} is told on another thread if the process asks to be replaced. */
-    WorkerProcess(Limits limits, boolean hasLowPriority, Consumer<WorkerProcess> onStuck) {
+    WorkerProcess(WorkerKind kind, Limits limits, boolean isDedicated, Consumer<WorkerProcess> onStuck) {
         Thread.ofPlatform().name("worker-monitor").daemon().start(() -> {
             try {
-                runProcess(limits, hasLowPriority, onStuck);
+                runProcess(kind, limits, isDedicated, onStuck);
             } catch (IOException | InterruptedException | URISyntaxException exception) {
                 isUsable = false;
                 LOGGER.error("Cannot start the handler worker: {}", exception.getMessage());
@@ -91,7 +79,7 @@ final class WorkerProcess {
         var _ = process.thenAccept(started -> started.toHandle().destroyForcibly());
     }
 
-    private void runProcess(Limits limits, boolean hasLowPriority, Consumer<WorkerProcess> onStuck)
+    private void runProcess(WorkerKind kind, Limits limits, boolean isDedicated, Consumer<WorkerProcess> onStuck)
             throws IOException, InterruptedException, URISyntaxException {
         // Only this user can enter the directory.
         Path socket = Files.createTempDirectory(
@@ -99,7 +87,7 @@ final class WorkerProcess {
                 .resolve("socket");
         try {
             OomKills oomKills = new OomKills();
-            Process child = startProcess(socket, limits, hasLowPriority);
+            Process child = startProcess(kind, socket, limits, isDedicated);
             process.complete(child);
             deleteStaleDirectories();
             try (BufferedReader lines = child.inputReader()) {
@@ -127,13 +115,14 @@ final class WorkerProcess {
         }
     }
 
-    private static Process startProcess(Path socket, Limits limits, boolean hasLowPriority)
+    private static Process startProcess(WorkerKind kind, Path socket, Limits limits, boolean isDedicated)
             throws IOException, URISyntaxException {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(JVM_OPTIONS);
+        command.addAll(kind.listJvmOptions(NODE_HEAP_MIB, limits, isDedicated));
         command.addAll(ClassArchive.WORKER.listJvmOptions());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), WorkerMain.class.getName()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), kind.mainClass.getName()));
         // The build puts the library beside this module's classes or jar.
         Path libraryDirectory = ClassArchive.locateClasses(WorkerMain.class).resolveSibling("native");
         command.addAll(new WorkerOptions(
@@ -144,7 +133,7 @@ final class WorkerProcess {
                         limits,
                         HeapGuard.BUDGET.getLargeResultBytes())
                 .formatArguments());
-        if (hasLowPriority) {
+        if (isDedicated) {
             command.addAll(0, List.of("nice", "-n", "5"));
         }
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);

@@ -5,7 +5,6 @@ import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.script.v8.WorkerProtocol.Item;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class Session extends Thread {
     /** V8 allows itself 1 MiB, and calls Java code from there. */
     private static final long STACK_BYTES = 4 << 20;
-
-    private static final int SEND_BUFFER_BYTES = 4 << 20;
 
     private final SocketChannel socket;
     private final WorkerOptions options;
@@ -40,7 +37,6 @@ final class Session extends Thread {
         try (Isolate isolate = new Isolate(
                         options, () -> Objects.requireNonNull(supervisor).reportProgress(), this::requestAdmission);
                 socket) {
-            socket.setOption(StandardSocketOptions.SO_SNDBUF, SEND_BUFFER_BYTES);
             RunSupervisor runs = new RunSupervisor(isolate, socket, options.maxHeapMib());
             supervisor = runs;
             watchdog.addSupervisor(runs);

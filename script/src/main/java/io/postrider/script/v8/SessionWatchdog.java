@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Ticks the supervisors of a worker process while it has work, and limits its memory. */
 final class SessionWatchdog implements Runnable {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(WorkerProtocol.TICK_MS);
-    private static final long UNUSED_EXIT_DELAY_NS = TimeUnit.SECONDS.toNanos(60);
     private static final int TICKS_PER_MEMORY_CHECK = 32;
     private static final Path STATUS_FILE = Path.of("/proc/self/status");
 
@@ -65,12 +64,12 @@ final class SessionWatchdog implements Runnable {
 
     private void waitForRequest() {
         sleepingThread = Thread.currentThread();
-        long exitNs = System.nanoTime() + UNUSED_EXIT_DELAY_NS;
+        long exitNs = System.nanoTime() + WorkerMain.UNUSED_EXIT_DELAY_NS;
         while (!hasNewRequest) {
             if (supervisors.isEmpty() && System.nanoTime() - exitNs >= 0) {
                 WorkerMain.exitProcess(options, 0);
             }
-            LockSupport.parkNanos(supervisors.isEmpty() ? UNUSED_EXIT_DELAY_NS : Long.MAX_VALUE);
+            LockSupport.parkNanos(supervisors.isEmpty() ? WorkerMain.UNUSED_EXIT_DELAY_NS : Long.MAX_VALUE);
         }
         sleepingThread = null;
     }

@@ -5,6 +5,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -15,11 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the Java tasks of one {@link WorkBatch} within its time slices. */
-final class BatchJob implements Job {
+/** Runs the Java tasks of one {@link WorkBatch} within its time slices. It skips the tasks with a negative slot. */
+public final class BatchJob implements Job {
     private static final int TASK_TICKS = 2;
     private static final int BATCH_TICKS = 7;
     private static final int PREFETCH_TASK_COUNT = 128;
@@ -27,20 +29,33 @@ final class BatchJob implements Job {
 
     private final WorkBatch batch;
     private final NodeInfo location;
-    private final IntPredicate isOwnSlot;
+    private final long[] briefcaseSizes;
+    private final @Nullable IntConsumer taskListener;
     private final Runnable onComplete;
     private final Int2ObjectOpenHashMap<LoadFailure> loadFailures = new Int2ObjectOpenHashMap<>(0);
     private int taskIndex;
     private int completedCount;
     private long resultBytes;
+    private boolean isPreemptive;
+    private long startAllocatedBytes;
     private @Nullable LiveGroup runningGroup;
     /** The slot that is being loaded, or -1. */
     private int loadingSlot = -1;
 
     private record LoadFailure(Throwable cause, GroupDefinition definition) {}
 
-    BatchJob(WorkBatch batch, NodeInfo location, IntPredicate isOwnSlot, Runnable onComplete) {
-        this.isOwnSlot = isOwnSlot;
+    /**
+     * @param briefcaseSizes receives, by task index, the total size of each changed briefcase
+     * @param taskListener is told the index of each task before its code runs
+     */
+    public BatchJob(
+            WorkBatch batch,
+            NodeInfo location,
+            long[] briefcaseSizes,
+            @Nullable IntConsumer taskListener,
+            Runnable onComplete) {
+        this.briefcaseSizes = briefcaseSizes;
+        this.taskListener = taskListener;
         this.batch = batch;
         this.location = location;
         this.onComplete = onComplete;
@@ -48,8 +63,10 @@ final class BatchJob implements Job {
 
     @Override
     public void run(Workspace workspace) {
-        long startNs = System.nanoTime();
         workspace.getContext().setLocation(location);
+        startAllocatedBytes = LongRun.readAllocatedBytes();
+        isPreemptive =
+                workspace.getContext().getMonitor().getThread().getExecutor().isPreemptive();
         for (int index = 0; index < batch.unloads.size(); index++) {
             workspace.unloadGroup(batch.unloads.getInt(index));
         }
@@ -61,7 +78,8 @@ final class BatchJob implements Job {
             if (taskIndex % PREFETCH_TASK_COUNT == 0) {
                 prefetchGroups(workspace);
             }
-            if (isOwnSlot.test(batch.getTask(taskIndex).slot)) {
+            if (batch.getTask(taskIndex).slot >= 0) {
+                announceTask();
                 startTask(
                         workspace,
                         batch.getTask(taskIndex),
@@ -70,14 +88,16 @@ final class BatchJob implements Job {
                 hasStartedTask = true;
             }
         }
-        batch.runTimeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     }
 
     /** The thread's slots are lost. The results of earlier tasks stay valid, and later ones are evicted. */
     @Override
     public void recordAbort(Throwable cause) {
+        if (runningGroup != null) {
+            batch.destructiveCodeHashes.add(runningGroup.getDefinition().codeHash());
+        }
         for (int index = taskIndex; index < batch.getTaskCount(); index++) {
-            if (!isOwnSlot.test(batch.getTask(index).slot)) {
+            if (batch.getTask(index).slot < 0) {
                 continue;
             }
             boolean wasRunning = loadingSlot < 0 ? index == taskIndex : batch.getTask(index).slot == loadingSlot;
@@ -93,6 +113,27 @@ final class BatchJob implements Job {
         onComplete.run();
     }
 
+    /** Returns the index of the task that runs or loads, or -1. On another thread the result may be stale. */
+    public int findRunningTask() {
+        int slot = loadingSlot;
+        return slot < 0
+                ? taskIndex
+                : IntStream.range(0, batch.getTaskCount())
+                        .filter(index -> batch.getTask(index).slot == slot)
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    public int getCompletedCount() {
+        return completedCount;
+    }
+
+    private void announceTask() {
+        if (taskListener != null) {
+            taskListener.accept(findRunningTask());
+        }
+    }
+
     private int getTaskTicks() {
         return Math.max(TASK_TICKS, (int) (TimeUnit.MILLISECONDS.toNanos(batch.minTimeSliceMs) / Watchdog.TICK_NS));
     }
@@ -101,10 +142,8 @@ final class BatchJob implements Job {
         // A definition that times out while it is evaluated must not do so once per slot.
         Map<GroupDefinition, LoadFailure> failuresByDefinition = new HashMap<>();
         for (WorkBatch.Load load : batch.loads) {
-            if (!isOwnSlot.test(load.slot())) {
-                continue;
-            }
             loadingSlot = load.slot();
+            announceTask();
             LoadFailure failure = failuresByDefinition.isEmpty() ? null : failuresByDefinition.get(load.definition());
             try {
                 if (failure == null) {
@@ -128,7 +167,7 @@ final class BatchJob implements Job {
         for (int depth = 0; depth < PREFETCH_DEPTH; depth++) {
             for (int index = taskIndex; index < endIndex; index++) {
                 WorkBatch.Task task = batch.getTask(index);
-                LiveGroup group = workspace.getGroup(task.slot);
+                LiveGroup group = task.slot < 0 ? null : workspace.getGroup(task.slot);
                 if (group != null) {
                     checksum += group.touchBriefcase(depth) + (task.mustCommit ? group.touchCommitted(depth) : 0);
                 }
@@ -172,6 +211,9 @@ final class BatchJob implements Job {
                 // The briefcase goes first, because it may be what filled the heap.
                 workspace.unloadGroup(slot);
                 Throwable failure = workspace.abortRun(thrown);
+                if (hasFilledHeap(thrown)) {
+                    batch.destructiveCodeHashes.add(group.getDefinition().codeHash());
+                }
                 String stack = workspace.formatStack(failure, group.getDefinition());
                 batch.results.add(createFailure(
                         taskIndex, failure, stack.isEmpty() ? group.formatEntryFrame(task.handler) : stack));
@@ -181,8 +223,16 @@ final class BatchJob implements Job {
         }
     }
 
+    /** Such code disturbs all groups of its process, so the scheduler must not try each of its groups here. */
+    private boolean hasFilledHeap(Throwable thrown) {
+        return (thrown instanceof OutOfMemoryError || (thrown instanceof RunStoppedError stop && stop.isOutOfMemory()))
+                && LongRun.readAllocatedBytes() - startAllocatedBytes > HeapMeter.MAX_HEAP_BYTES / 8;
+    }
+
     private TaskResult createFailure(int index, Throwable failure, String stack) {
-        return failure instanceof RunStoppedError stop && stop.isPreemption()
+        // In the shared process, another run may have filled the heap.
+        return (failure instanceof RunStoppedError stop && stop.isPreemption())
+                        || (isPreemptive && failure instanceof OutOfMemoryError)
                 ? new TaskResult.Preempted(index, completedCount)
                 : new TaskResult.Failed(index, completedCount, FailureText.describeFailure(failure), stack);
     }
@@ -206,6 +256,7 @@ final class BatchJob implements Job {
                 || completedCount < task.runCount
                 || context.getEffects().needsCommit()) {
             BriefcaseChange change = group.commitBriefcase();
+            briefcaseSizes[taskIndex] = change == null ? 0 : Briefcase.measureChange(group.getCommitted());
             List<Effect> effects = context.getEffects().takeEffects();
             resultBytes += CommitSizes.measureBriefcase(change) + CommitSizes.measureEffects(effects);
             batch.results.add(new TaskResult.Committed(taskIndex, completedCount, change, effects));

@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 
 /** The text with which a failure of user code is reported. */
 public final class FailureText {
+    static final String OUT_OF_MEMORY = "run is out of memory: ";
     private static final int MAX_LENGTH = 2000;
 
     private FailureText() {}
@@ -16,7 +17,7 @@ public final class FailureText {
         return truncate(
                 switch (failure) {
                     case StackOverflowError _ -> "stack overflow: maximum call stack size exceeded";
-                    case OutOfMemoryError _ -> "run is out of memory: " + failure.getMessage();
+                    case OutOfMemoryError _ -> OUT_OF_MEMORY + failure.getMessage();
                     case RunStoppedError _, LimitExceededException _, MalformedDataException _ ->
                         String.valueOf(failure.getMessage());
                     default ->

@@ -1,7 +1,7 @@
 package io.postrider.script.worker;
 
 /** Work that runs user code on a {@link ScriptExecutor}. */
-interface Job {
+public interface Job {
     void run(Workspace workspace);
 
     /** Records the outcome of a {@link #run} that threw, or that will not return in time. Any thread may call it. */

@@ -49,10 +49,14 @@ final class LongRun {
 
     /** Loads the management classes, so that the first long run does not hold up other groups or fill the heap meanwhile. */
     static void loadClasses() {
-        var _ = THREADS.getCurrentThreadAllocatedBytes();
+        var _ = THREADS.getThreadInfo(Thread.currentThread().threadId());
         var _ = HeapMeter.getUsedBytes();
         var _ = HeapMeter.getOldGenerationBytes();
         var _ = HeapMeter.readLastCollection();
+    }
+
+    static long readAllocatedBytes() {
+        return THREADS.getCurrentThreadAllocatedBytes();
     }
 
     /** Accounts for one tick, and stops the run if it exceeds a limit. */
@@ -90,7 +94,8 @@ final class LongRun {
     }
 
     /** Garbage is not limited. A run is stopped if the retained heap grows and the run allocated that much itself. */
-    private @Nullable String findMemoryViolation() {
+    @Nullable
+    String findMemoryViolation() {
         long limitBytes = Math.max(HeapMeter.MAX_HEAP_BYTES / 8, (HeapMeter.MAX_HEAP_BYTES - minRetainedBytes) / 4);
         allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
         if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {
@@ -107,7 +112,7 @@ final class LongRun {
         long growthBytes = Math.min(allocatedBytes, retainedBytes - minUsedBytes);
         return growthBytes <= limitBytes
                 ? null
-                : "run is out of memory: it retained " + (growthBytes >> 20)
+                : FailureText.OUT_OF_MEMORY + "it retained " + (growthBytes >> 20)
                         + " MiB; the limit for one run on this node is " + (limitBytes >> 20) + " MiB";
     }
 

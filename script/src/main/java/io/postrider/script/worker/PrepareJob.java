@@ -1,86 +1,65 @@
 package io.postrider.script.worker;
 
-import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Handler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Checks a definition, and runs sample messages so that its code is warm before a mailbox depends on it. */
-final class PrepareJob implements Job {
+public final class PrepareJob implements Job {
     private static final long MAX_WARM_UP_NS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Enough for the JVM to compile the code. */
     private static final int WARM_UP_RUN_COUNT = 20_000;
 
-    private final GroupDefinition definition;
+    private final WorkBatch batch;
+    private final WorkBatch.Load load;
     private final Slice sampleRecords;
     private final NodeInfo location;
-    private final RecentCache<String, Boolean> isWarmByCodeHash;
-    private final Consumer<@Nullable String> callback;
-    private @Nullable String refusal;
+    private final Runnable onComplete;
+    private volatile boolean isChecked;
 
-    PrepareJob(
-            GroupDefinition definition,
-            Slice sampleRecords,
-            NodeInfo location,
-            RecentCache<String, Boolean> isWarmByCodeHash,
-            Consumer<@Nullable String> callback) {
-        this.definition = definition;
-        this.sampleRecords = sampleRecords;
+    /** {@code batch} has one load, and gets a result only if the code is refused. Its records are the samples. */
+    public PrepareJob(WorkBatch batch, NodeInfo location, Runnable onComplete) {
+        this.batch = batch;
         this.location = location;
-        this.isWarmByCodeHash = isWarmByCodeHash;
-        this.callback = callback;
-    }
-
-    /** Returns whether an earlier job has done all that this one would do. */
-    boolean isRedundant() {
-        Boolean isWarm = isWarmByCodeHash.find(definition.codeHash());
-        return isWarm != null && (isWarm || sampleRecords.length() == 0);
+        this.onComplete = onComplete;
+        load = batch.loads.getFirst();
+        sampleRecords = batch.records.toSlice();
     }
 
     @Override
     public void run(Workspace workspace) {
-        if (isRedundant()) {
-            return;
-        }
-        LiveGroup group;
         try {
-            group = workspace.loadGroup(new WorkBatch.Load(0, "warm-up", definition, null));
-        } catch (Throwable thrown) {
-            Throwable failure = workspace.abortRun(thrown);
-            refusal =
-                    (FailureText.describeFailure(failure) + "\n" + workspace.formatStack(failure, definition)).strip();
-            return;
-        }
-        isWarmByCodeHash.put(definition.codeHash(), false);
-        if (sampleRecords.length() > 0) {
-            try {
+            LiveGroup group = workspace.loadGroup(new WorkBatch.Load(load.slot(), "warm-up", load.definition(), null));
+            isChecked = true;
+            if (sampleRecords.length() > 0) {
                 runSamples(workspace.getContext(), group);
-            } catch (Throwable thrown) {
-                // The samples met a new briefcase, so their failure says nothing about the mailbox.
-                group.discardBriefcase();
-                workspace.abortRun(thrown);
             }
-            isWarmByCodeHash.put(definition.codeHash(), true);
+        } catch (Throwable thrown) {
+            workspace.unloadGroup(load.slot());
+            Throwable failure = workspace.abortRun(thrown);
+            recordFailure(failure, workspace.formatStack(failure, load.definition()));
         }
-        workspace.unloadGroup(0);
+        workspace.unloadGroup(load.slot());
     }
 
     @Override
     public void recordAbort(Throwable cause) {
-        if (isWarmByCodeHash.find(definition.codeHash()) == null) {
-            refusal = FailureText.describeFailure(cause);
-        } else {
-            isWarmByCodeHash.put(definition.codeHash(), true);
-        }
+        recordFailure(cause, "");
     }
 
     @Override
     public void complete() {
-        callback.accept(refusal);
+        onComplete.run();
+    }
+
+    /** The samples meet a new briefcase, so their failure says nothing about the mailbox. */
+    private void recordFailure(Throwable failure, String stack) {
+        if (!isChecked) {
+            batch.results.add(new TaskResult.Failed(0, 0, FailureText.describeFailure(failure), stack));
+        }
     }
 
     private void runSamples(RunContext context, LiveGroup group) {

@@ -11,6 +11,10 @@ public final class RunStoppedError extends Error {
         this.preemption = preemption;
     }
 
+    boolean isOutOfMemory() {
+        return String.valueOf(getMessage()).startsWith(FailureText.OUT_OF_MEMORY);
+    }
+
     /** Returns whether the run was stopped for the sake of others, and not for exceeding a limit. */
     boolean isPreemption() {
         return preemption;

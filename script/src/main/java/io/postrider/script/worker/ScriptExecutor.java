@@ -4,8 +4,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Runs jobs in order on a supervised thread, which starts with the first job and is replaced if it is lost. */
-final class ScriptExecutor {
-    private static final int MAX_QUEUED_JOBS = 1 << 18;
+public final class ScriptExecutor implements AutoCloseable {
 
     private final String name;
     private final boolean preemptive;
@@ -14,22 +13,13 @@ final class ScriptExecutor {
     private boolean hasThread;
     private volatile boolean closed;
 
-    ScriptExecutor(String name, boolean preemptive, ProcessServices services) {
+    public ScriptExecutor(String name, boolean preemptive, ProcessServices services) {
         this.name = name;
         this.preemptive = preemptive;
         this.services = services;
     }
 
-    /** Queues {@code job}, or aborts it if the queue is full. */
-    synchronized void submit(Job job) {
-        if (closed) {
-            return;
-        }
-        if (jobs.size() == MAX_QUEUED_JOBS) {
-            job.recordAbort(new IllegalStateException(name + " already has " + MAX_QUEUED_JOBS + " queued jobs"));
-            job.complete();
-            return;
-        }
+    public synchronized void submit(Job job) {
         jobs.add(job);
         if (hasThread) {
             notifyAll();
@@ -38,7 +28,8 @@ final class ScriptExecutor {
         }
     }
 
-    synchronized void close() {
+    @Override
+    public synchronized void close() {
         closed = true;
         jobs.clear();
         notifyAll();

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 public final class ScriptThread extends Thread {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScriptThread.class);
     private static final long STACK_BYTES = 4 << 20;
+    private static final int RESULT_DELAY_TICKS = 25;
     private static final long ABANDON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ScriptExecutor executor;
@@ -19,6 +20,7 @@ public final class ScriptThread extends Thread {
 
     // Only the watchdog uses these fields.
     private long observedRunId;
+    private int abandonedTickCount;
     private @Nullable LongRun longRun;
 
     ScriptThread(String name, ScriptExecutor executor, ProcessServices services) {
@@ -88,7 +90,14 @@ public final class ScriptThread extends Thread {
 
     /** Runs on the watchdog's thread at each tick. */
     void superviseRun() {
-        long runId = abandoned ? 0 : monitor.getRunId();
+        if (abandoned) {
+            // The delay lets the failure of the run reach the node first.
+            if (++abandonedTickCount > RESULT_DELAY_TICKS && longRun != null && longRun.findMemoryViolation() != null) {
+                services.watchdog().reportStuck();
+            }
+            return;
+        }
+        long runId = monitor.getRunId();
         if (runId == 0 || runId != observedRunId) {
             observedRunId = runId;
             longRun = null;
@@ -98,7 +107,7 @@ public final class ScriptThread extends Thread {
             longRun.update(executor.isPreemptive());
 
             RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
-            if (ignoredStop != null && services.watchdog().canAbandonThread()) {
+            if (ignoredStop != null && services.watchdog().tryAbandonThread()) {
                 abandonRun(runId, ignoredStop);
             }
         }

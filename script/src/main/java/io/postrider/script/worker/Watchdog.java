@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One thread per process that supervises all runs and keeps a coarse clock. It sleeps while no job runs. */
-public final class Watchdog implements AutoCloseable {
+public final class Watchdog {
     static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
@@ -18,11 +18,14 @@ public final class Watchdog implements AutoCloseable {
     private final List<ScriptThread> threads = new CopyOnWriteArrayList<>();
     private final Thread thread =
             Thread.ofPlatform().name("script-watchdog").daemon().unstarted(this::runTicks);
+    private final Runnable onStuck;
     private final AtomicInteger tickCount = new AtomicInteger();
     private volatile boolean sleeping;
-    private volatile boolean closed;
+    private boolean isStuck;
 
-    public Watchdog() {
+    /** {@code onStuck} runs once, if threads that cannot be stopped are too many or fill the heap, so that the process must be replaced. */
+    public Watchdog(Runnable onStuck) {
+        this.onStuck = onStuck;
         thread.start();
     }
 
@@ -37,14 +40,21 @@ public final class Watchdog implements AutoCloseable {
 
     void removeThread(ScriptThread scriptThread) {
         threads.remove(scriptThread);
-        if (closed) {
-            LockSupport.unpark(thread);
-        }
     }
 
-    /** Beyond this bound, an executor waits for its uninterruptible run, so that such runs cannot take every core. */
-    boolean canAbandonThread() {
-        return threads.stream().filter(ScriptThread::isAbandoned).count() < MAX_ABANDONED_THREADS;
+    /** Refuses beyond a bound, so that uninterruptible runs cannot take every core. */
+    boolean tryAbandonThread() {
+        if (threads.stream().filter(ScriptThread::isAbandoned).count() >= MAX_ABANDONED_THREADS) {
+            reportStuck();
+        }
+        return !isStuck;
+    }
+
+    void reportStuck() {
+        if (!isStuck) {
+            isStuck = true;
+            onStuck.run();
+        }
     }
 
     /** Must follow the write that marks a thread as busy. */
@@ -54,17 +64,9 @@ public final class Watchdog implements AutoCloseable {
         }
     }
 
-    /** Closes all executors. The watchdog ends after their threads. */
-    @Override
-    public void close() {
-        closed = true;
-        threads.forEach(scriptThread -> scriptThread.getExecutor().close());
-        LockSupport.unpark(thread);
-    }
-
     private void runTicks() {
         LongRun.loadClasses();
-        while (!closed || !threads.isEmpty()) {
+        while (true) {
             try {
                 runTick();
             } catch (OutOfMemoryError error) {
@@ -79,7 +81,7 @@ public final class Watchdog implements AutoCloseable {
     private void runTick() {
         sleeping = true;
         if (threads.stream().noneMatch(ScriptThread::isBusy)) {
-            LockSupport.parkNanos(closed ? TICK_NS : Long.MAX_VALUE);
+            LockSupport.park();
         }
         sleeping = false;
         long deadlineNs = System.nanoTime() + TICK_NS;

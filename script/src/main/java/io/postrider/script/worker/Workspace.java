@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The disposable state of one script thread: its slots and its runtime. */
-final class Workspace implements AutoCloseable {
+public final class Workspace implements AutoCloseable {
 
     /** Never read. Writing it keeps the compiler from removing the loads that prefetch briefcases. */
     int prefetchChecksum;

@@ -1,0 +1,75 @@
+package io.postrider.script.remote;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.script.worker.RecentCache;
+import io.postrider.transport.TransportLoop;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Creates each event loop's view of the node's processes for Java handlers. None starts before such code is used. */
+public final class JavaEngines implements AutoCloseable {
+    private final ProcessPool pool;
+
+    /** False for code that has been checked, but has run no samples. */
+    private final RecentCache<String, Boolean> isWarmByCodeHash = new RecentCache<>(256);
+
+    public JavaEngines(Limits limits) {
+        pool = new ProcessPool(WorkerKind.JAVA, limits);
+    }
+
+    /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. */
+    public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, boolean preemptive, IntPredicate isOwnSlot) {
+        RemoteWorker.Mode mode = preemptive ? RemoteWorker.Mode.PREEMPTIVE : RemoteWorker.Mode.DEDICATED;
+        return new RemoteWorker(pool, loop, location, mode, isOwnSlot);
+    }
+
+    public Preparer createPreparer(TransportLoop loop, NodeInfo location) {
+        return new Preparer(loop, new RemoteWorker(pool, loop, location, RemoteWorker.Mode.AUXILIARY, _ -> true));
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    /** Checks and warms up code for one event loop. Its connection stays open, so that the process keeps the compiled code. */
+    public final class Preparer {
+        private final TransportLoop loop;
+        private final RemoteWorker worker;
+
+        private Preparer(TransportLoop loop, RemoteWorker worker) {
+            this.loop = loop;
+            this.worker = worker;
+        }
+
+        /** See {@link HandlerEngine#prepare}. */
+        public void prepareCode(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
+            Boolean isWarm = isWarmByCodeHash.find(definition.codeHash());
+            if (isWarm != null && (isWarm || sampleRecords.length() == 0)) {
+                loop.execute(() -> callback.accept(null));
+                return;
+            }
+            worker.evaluateCode(definition, sampleRecords, result -> {
+                // Code that has been checked can only have failed on the samples, which met a new briefcase.
+                if (result == null || isWarm != null) {
+                    isWarmByCodeHash.put(definition.codeHash(), sampleRecords.length() > 0);
+                    callback.accept(null);
+                } else if (result instanceof TaskResult.Failed failed) {
+                    callback.accept(new Failure(
+                            ErrorCode.INVALID_ARGUMENT, (failed.message() + "\n" + failed.stack()).strip()));
+                } else {
+                    callback.accept(HandlerEngine.WORKER_UNAVAILABLE);
+                }
+            });
+        }
+    }
+}
