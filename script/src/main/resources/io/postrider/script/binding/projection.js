@@ -8,6 +8,8 @@ export const WHOLE_MESSAGE = { readsSender: true, bodyKeys: null };
 
 const FIRST_PARAMETER = /^[\w ]*\((?:(\w+)|\{([\w, ]*)\}) *[,)]/;
 const HIDDEN_USE = /arguments|\\u/;
+/** What may follow a property that is called, and so gets its whole object as `this`. */
+const CALL = /^[\s)]*(?:[(`]|\/[/*]|\?\.(?![\w$[]))/;
 const { toString: printFunction } = Function.prototype;
 
 /** @type {(list: string) => string[]} */
@@ -27,9 +29,11 @@ function listReadKeys(text, expressionPattern, followsAliases) {
   for (const use of text.matchAll(uses)) {
     const [statement, alias, pattern, name, index] = use;
     const names = pattern ?? name ?? index;
-    let useKeys = names === undefined ? null : splitNames(names);
+    const rest = text.slice(use.index + statement.length);
+    const isCalled = (name ?? index) !== undefined && CALL.test(rest);
+    let useKeys = names === undefined || isCalled ? null : splitNames(names);
     if (alias !== undefined && followsAliases) {
-      useKeys = listReadKeys(`${text.slice(0, use.index)};${text.slice(use.index + statement.length)}`, alias, false);
+      useKeys = listReadKeys(`${text.slice(0, use.index)};${rest}`, alias, false);
     }
     if (useKeys === null) return null;
     keys.push(...useKeys);
