@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** The segments in use, and the spare files that later segments overwrite. */
 final class SegmentPool {
     private static final int SPARE_EXPIRY_TICKS = 200;
+ private static final int RESERVED_FILE_COUNT = 2;
 
     private final HostEnvironment environment;
     private final DiskQueue bulkQueue;
     private final ArrayDeque<Segment> liveSegments = new ArrayDeque<>();
     private final ArrayDeque<Spare> spares = new ArrayDeque<>();
-    private long tickCount;
+    private final List<SegmentFile> reservedFiles = new ArrayList<>();
+ private long tickCount;
     private @Nullable SegmentFile unfinishedSpare;
     private long preallocatedBytes;
     private boolean isPreallocating;
@@ -60,12 +62,31 @@ final class SegmentPool {
                 addSegment(segment.file(), segment.header());
             }
         }
-        if (spares.isEmpty() && disk.getFreeBytes() > environment.settings().reserveBytes()) {
-            SegmentFile file = createFile(environment.settings().minSegmentBytes());
-            file.preallocate(0, file.getCapacity());
-            recycleFile(file, 0);
-        }
+        reserveFiles();
         return List.copyOf(liveSegments);
+    }
+
+    /** Each start needs a new segment before the node can vote, also if its disk has no free byte by then. */
+    private void reserveFiles() throws IOException {
+        ReplicationSettings settings = environment.settings();
+        for (Spare spare : List.copyOf(spares)) {
+            if (spare.file().getCapacity() == settings.minSegmentBytes() && reservedFiles.size() < RESERVED_FILE_COUNT) {
+                spares.remove(spare);
+                reservedFiles.add(spare.file());
+            }
+        }
+        int fileCount = RESERVED_FILE_COUNT + (spares.isEmpty() ? 1 : 0);
+        if (reservedFiles.size() < fileCount && environment.disk().getFreeBytes() > settings.reserveBytes()) {
+            long firstId = environment.loop().getRandom().nextLong();
+            while (reservedFiles.size() < fileCount) {
+                SegmentFile file = createFile(firstId + reservedFiles.size(), settings.minSegmentBytes());
+                file.preallocate(0, file.getCapacity());
+                reservedFiles.add(file);
+            }
+        }
+        if (spares.isEmpty() && !reservedFiles.isEmpty()) {
+            recycleFile(reservedFiles.removeLast(), 0);
+        }
     }
 
     /** Starts the next segment in a spare file, or else in a new file that grows as it is written. */
@@ -146,7 +167,7 @@ final class SegmentPool {
     }
 
     List<SegmentFile> listFiles() {
-        List<SegmentFile> files = new ArrayList<>();
+        List<SegmentFile> files = new ArrayList<>(reservedFiles);
         liveSegments.forEach(segment -> files.add(segment.file()));
         spares.forEach(spare -> files.add(spare.file()));
         if (unfinishedSpare != null) {
@@ -182,8 +203,11 @@ final class SegmentPool {
     }
 
     private SegmentFile createFile(long capacity) {
-        String name = SegmentFile.PREFIX
-                + HexFormat.of().toHexDigits(environment.loop().getRandom().nextLong());
+        return createFile(environment.loop().getRandom().nextLong(), capacity);
+    }
+
+    private SegmentFile createFile(long fileId, long capacity) {
+        String name = SegmentFile.PREFIX + HexFormat.of().toHexDigits(fileId);
         return new SegmentFile(environment.disk(), name, capacity, null);
     }
 }

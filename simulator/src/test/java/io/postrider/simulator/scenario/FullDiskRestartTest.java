@@ -1,0 +1,35 @@
+package io.postrider.simulator.scenario;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.server.node.config.NodeSettings;
+import io.postrider.protocol.model.Limits;
+import io.postrider.simulator.harness.ClusterSpec;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class FullDiskRestartTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shardElectsALeaderAfterRestartsWithNoFreeByte(int restartCount) {
+        Scenario scenario = new Scenario(1, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 14));
+        int shardId = scenario.createMailbox("rig", scenario.getMachine(0), "check").shardId;
+        SendStream stream = scenario.openStream("rig");
+        for (int index = 0; index < restartCount; index++) {
+            for (SimulatedMachine machine : scenario.cluster.getMachines()) {
+                machine.kill();
+                machine.getDisks().forEach(disk -> disk.limitFreeBytes(0));
+            }
+            scenario.cluster.startMachines();
+            assertThat(scenario.scheduler.runUntil(() -> scenario.cluster.findLeader(shardId) != null, 5000)).isTrue();
+        }
+
+        stream.sendMessage(20);
+        scenario.scheduler.runFor(5000);
+
+        assertThat(stream.getStallReason().code()).isEqualTo(ErrorCode.DISK_FULL);
+        scenario.finishAndCheck();
+    }
+}
