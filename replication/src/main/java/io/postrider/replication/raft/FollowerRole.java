@@ -10,6 +10,7 @@ import java.util.List;
 
 /** Follows one leader in one term: stores its entries and acknowledges them when they are durable. */
 final class FollowerRole {
+ private static final int MIN_WARM_TICKS = 33;
 
     private final ReplicaContext context;
     private final ConsensusListener listener;
@@ -19,7 +20,9 @@ final class FollowerRole {
     private long matchIndex;
     private long acknowledgedIndex;
     private long acceptedSequence;
-    private int silentTickCount;
+    private long tickCount;
+ private int silentTickCount;
+ private int heartbeatTicks;
     private boolean isAcknowledgementDue;
 
     FollowerRole(ReplicaContext context, ConsensusListener listener, Peer leader, Runnable onLeaderSilent) {
@@ -45,8 +48,15 @@ final class FollowerRole {
         return silentTickCount;
     }
 
-    void onTick(long tickNumber) {
-        silentTickCount++;
+    /** Cold and secondary nodes often pause for that long, so only the election timeout applies to them. */
+    boolean isHeartbeatOverdue() {
+        return silentTickCount > heartbeatTicks
+                && tickCount > MIN_WARM_TICKS
+                && log.getEffectiveMembership().voters().stream()
+                        .anyMatch(voter -> voter.id() == getLeaderId() && !voter.isSecondary());
+    }
+
+    void onTick(long tickNumber) { tickCount++; silentTickCount++;
         if (isAcknowledgementDue && tickNumber % 2 == 0) {
             sendAcknowledgement();
         }
@@ -56,6 +66,7 @@ final class FollowerRole {
         leader = sender;
         probe.onLeaderHeard(append.roundTripMs());
         silentTickCount = 0;
+ heartbeatTicks = 1 + append.idleDelayMs() / context.getSettings().heartbeatMs();
         matchIndex = Math.max(matchIndex, log.getCommitIndex());
         EntryIndex index = log.getIndex();
         long previousIndex = append.previous().index();

@@ -95,6 +95,8 @@ public final class RaftCore {
             follower.onTick(tickNumber);
             if (follower.getSilentTickCount() > timeoutTicks) {
                 onLeaderSilent();
+            } else if (follower.isHeartbeatOverdue()) {
+                probeLeader();
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.simulator.harness.SimulatedMachine;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
@@ -41,5 +44,19 @@ class IdleShardTest {
         long startIndex = shard.getAppliedIndex();
         scenario.scheduler.runFor(3 * SWEEP_PERIOD_MS + SWEEP_PERIOD_MS / 2);
         assertThat(shard.getAppliedIndex() - startIndex).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 300, 450})
+    void failsOverWithoutCallers(int delayMs) {
+        Scenario idle = new Scenario(1, ClusterSpec.ofMachines(3));
+        SimulatedMachine leader = idle.getMachine(0);
+        int shardId = idle.createMailbox("rig", leader).shardId;
+        idle.scheduler.runFor(12_000 + delayMs);
+
+        leader.pause();
+        idle.scheduler.runFor(1150);
+
+        assertThat(idle.getLeaderMachine(shardId)).isNotSameAs(leader);
     }
 }
