@@ -1,5 +1,6 @@
 package io.postrider.protocol.calls;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.MailboxMove;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class PlacementCalls {
     private static final int MAX_MOVE_RETRIES = 3;
     private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
+    private static final int MAX_LEADERSHIP_POLL_COUNT = 45;
+    private static final int PING_TIMEOUT_MS = 1000;
     private static final int MAX_INTERLEAVED_TARGETS = 16;
     private static final Codec<MailboxSpec> SPEC_CODEC = Codec.of(MailboxSpec.class);
 
@@ -190,6 +193,7 @@ final class PlacementCalls {
         private final Target target;
         private final SharedResolutions resolutions;
         private int retryCount;
+ private int pollCount;
 
         ItemMove(BulkRun<OperationResult.Located>.Item item, Target target, SharedResolutions resolutions) {
             this.item = item;
@@ -213,9 +217,7 @@ final class PlacementCalls {
                     return;
                 }
                 item.markChanged();
-                retryOrFail(
-                        this::awaitLeadershipReturn,
-                        new Failure(
+                awaitLeadershipReturn(located.location().shardId(), new Failure(
                                 ErrorCode.MOVE_ABORTED,
                                 "mailbox '" + item.getName() + "' is on "
                                         + located.node().getName()
@@ -225,15 +227,33 @@ final class PlacementCalls {
             }
         }
 
+        /** A preferred leader that is alive gets its shard back, though after a false failover only seconds later. */
+        private void awaitLeadershipReturn(int shardId, Failure failure) {
+            NodeInfo preferred = router.getTopology().getSnapshot().findPreferredLeader(shardId);
+            if (preferred == null || !target.matchesNode(preferred) || ++pollCount > MAX_LEADERSHIP_POLL_COUNT) {
+                retryOrFail(this::locateAfterResolution, failure);
+                return;
+            }
+            item.setStep(router.callNode(preferred, shardId, new ClusterRequest.Ping(), PING_TIMEOUT_MS, response -> {
+                if (response instanceof Failure) {
+                    retryOrFail(this::locateAfterResolution, failure);
+                } else {
+                    schedulePoll(this::locateMailbox);
+                }
+            }));
+        }
+
+        private void locateMailbox() {
+            item.attemptOperation(new Operation.Locate(), this::onResult);
+        }
+
         /** The resolution waits until a node of the target leads again, and fails if none is alive. */
-        private void awaitLeadershipReturn() {
-            Runnable locate = () -> resolutions.resolveTarget(
-                    item,
-                    target,
-                    retryCount,
-                    _ -> item.attemptOperation(new Operation.Locate(), this::onResult),
-                    item::fail);
-            item.setStep(router.getLoop().schedule(LEADERSHIP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, locate));
+        private void locateAfterResolution() {
+            schedulePoll(() -> resolutions.resolveTarget(item, target, retryCount, _ -> locateMailbox(), item::fail));
+        }
+
+        private void schedulePoll(Runnable poll) {
+            item.setStep(router.getLoop().schedule(LEADERSHIP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, poll));
         }
 
         private void retryOrFail(Runnable retry, Failure failure) {

@@ -1,5 +1,6 @@
 package io.postrider.protocol.topology;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,4 +80,10 @@ public final class TopologySnapshot {
 
     /** An entry that last changed at or before {@code version}. */
     private record Versioned<T>(T entry, long version) {}
+
+    public @Nullable NodeInfo findPreferredLeader(int shardId) {
+        Topology.ShardEntry shard = getShard(shardId);
+        Topology.NodeEntry node = shard == null ? null : getNode(shard.preferredLeaderId());
+        return node == null ? null : node.info();
+    }
 }

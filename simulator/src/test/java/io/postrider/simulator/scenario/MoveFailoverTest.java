@@ -57,6 +57,23 @@ class MoveFailoverTest {
         assertThat(result.node().machine()).isEqualTo(destination.getName());
     }
 
+    @Test
+    void falseFailoverOfTheDestinationOnlyDelaysTheCall() {
+        var _ = scenario.runAtStep("Depart", () -> {
+            SimulatedMachine destination = scenario.getLeaderMachine(findReservingShard());
+            // The slow disk keeps the leadership from returning.
+            destination.getHost().setAddedDiskLatencyMs(300);
+            destination.pause();
+            scenario.scheduler.scheduleMs(2000, destination::resume);
+            scenario.scheduler.scheduleMs(15_000, () -> destination.getHost().setAddedDiskLatencyMs(0));
+        });
+        Target site = Target.ofSite(scenario.getMachine(1).getSite());
+
+        OperationResult.Located result = scenario.cluster.await(scenario.operator.moveMailbox(Selector.of(MAILBOX), site)).get(MAILBOX);
+
+        assertThat(site.matchesNode(result.node())).isTrue();
+    }
+
     private int findReservingShard() {
         return scenario.cluster.groupReplicasByShard().keySet().stream()
                 .filter(shardId -> ShardIds.isDataShard(shardId)
