@@ -76,6 +76,11 @@ final class ShardRecovery {
         // A leader without a quorum steps down well within a stage.
         leaderlessIds.removeIf(
                 shardId -> isStageOver ? reports.findLeader(shardId) != null : hasLeaderWithMajority(reports, shardId));
+        if (!acceptsDataLoss) {
+            // No replica of an attempted shard knew a leader, so a quorum has elected this one since.
+            leaderlessIds.removeIf(shardId -> attemptedIds.contains(shardId)
+                    && reports.listReplicas(shardId).stream().anyMatch(replica -> replica.report().waitReason() == null));
+        }
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
             replicaCalls.forEach(Cancellable::cancel);
             attemptedIds.removeAll(leaderlessIds);
