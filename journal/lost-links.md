@@ -29,4 +29,10 @@ wait before a relay includes the largest request's transmission time, and double
 | Before | 12,249 ms | 5,898 ms | 147 ms |
 | After | 525 ms | 128 ms | 147 ms |
 
-A node's calls to the catalog and the queries of `status` are not relayed.
+## Calls to one node
+
+`status`, a node's calls to the catalog and the catalog's assignments address a node, not a leader. They already sent a request again after half of their timeout.
+That copy now goes through a relay: the first node that answered `status`, another replica of the catalog, or a replica of a system shard. The destination gets no more
+requests than before, which matters for an overloaded catalog. `LostLinkTest` covers them; they were not measured on real machines.
+
+Replication is still not relayed, for the reason in the table. With three machines and no spare, a shard therefore has two current replicas until the link returns.

@@ -1,5 +1,7 @@
 package io.postrider.core.catalog;
 
+import io.postrider.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -113,9 +115,7 @@ final class AssignmentPublisher {
             Attempt attempt = Objects.requireNonNull(attempts.get(nodeId));
             Assignment assignment = CatalogViews.buildAssignment(state, nodeId);
             callCount++;
-            attempt.pending = router.callNode(
-                    assignment.entry().info(),
-                    ShardIds.CATALOG,
+            attempt.pending = router.callNodeOrRelay(assignment.entry().info(), () -> chooseRelay(assignment),
                     new ClusterRequest.Assign(assignment),
                     CALL_TIMEOUT_MS,
                     response -> {
@@ -127,6 +127,14 @@ final class AssignmentPublisher {
                         sendQueued();
                     });
         }
+    }
+
+    private @Nullable NodeInfo chooseRelay(Assignment assignment) {
+        List<NodeInfo> nodes = assignment.systemShards().stream()
+                .flatMap(shard -> shard.voters().stream())
+                .filter(node -> node.id() != assignment.entry().info().id())
+                .toList();
+        return nodes.isEmpty() ? null : nodes.get(loop.getRandom().nextInt(nodes.size()));
     }
 
     private void onResponse(long nodeId, Attempt attempt, long sentVersion, Response response) {

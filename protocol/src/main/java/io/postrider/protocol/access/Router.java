@@ -1,5 +1,7 @@
 package io.postrider.protocol.access;
 
+import io.postrider.protocol.cluster.ShardIds;
+import java.util.function.Supplier;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
@@ -124,6 +126,12 @@ public final class Router implements ClusterAccess {
     public Cancellable callNode(
             NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
         return caller.callNode(node, shardId, request, timeoutMs, callback);
+    }
+
+    /** Like {@link #callNode}. If the node is silent for half of {@code timeoutMs}, it is called through the supplied relay, if any. */
+    public Cancellable callNodeOrRelay(
+            NodeInfo node, Supplier<@Nullable NodeInfo> relaySupplier, Request request, long timeoutMs, Consumer<Response> callback) {
+        return caller.callNode(node, relaySupplier, ShardIds.CATALOG, request, timeoutMs, callback);
     }
 
     @Override

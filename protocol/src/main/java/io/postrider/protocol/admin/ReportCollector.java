@@ -1,5 +1,7 @@
 package io.postrider.protocol.admin;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -30,7 +32,8 @@ public final class ReportCollector implements Cancellable {
     private final Consumer<Failure> refusalListener;
     private final List<NodeReport> reports = new ArrayList<>();
     private final List<Cancellable> steps = new ArrayList<>();
-    private int openCount = 1;
+    private @Nullable NodeInfo firstResponder;
+ private int openCount = 1;
 
     private ReportCollector(
             Router router, boolean isDetailed, Consumer<Failure> refusalListener, Consumer<List<NodeReport>> callback) {
@@ -79,9 +82,8 @@ public final class ReportCollector implements Cancellable {
     /** Tells {@code onDone} whether the node returned any report. */
     private void requestReports(NodeInfo node, ClusterRequest request, long timeoutMs, Consumer<Boolean> onDone) {
         long sentAtMs = router.getLoop().getWallClockMs();
-        steps.add(router.callNode(node, ShardIds.CATALOG, request, timeoutMs, response -> {
-            int previousCount = reports.size();
-            if (response instanceof ClusterResponse.NodeReports result) {
+        steps.add(router.callNodeOrRelay(node, () -> firstResponder, request, timeoutMs, response -> { int previousCount = reports.size(); if (response instanceof ClusterResponse.NodeReports result) {
+ firstResponder = Objects.requireNonNullElse(firstResponder, node);
                 NodeReport.ClockOffset offset = new NodeReport.ClockOffset(
                         result.wallClockMs() - router.getLoop().getWallClockMs(), result.wallClockMs() - sentAtMs);
                 result.reports().forEach(report -> reports.add(report.addClockOffset(offset)));

@@ -166,10 +166,11 @@ class StaleCatalogTest {
     }
 
     private void dropRequests(Class<? extends Request> requestClass) {
-        cluster.getNetwork()
-                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
-                        || !requestClass.isInstance(
-                                RequestFrame.CODEC.decode(frame).request()));
+        cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            Request request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame).request() : null;
+            return !requestClass.isInstance(
+                    request instanceof ClusterRequest.Relay relay ? RequestFrame.CODEC.decode(relay.frame()).request() : request);
+        });
     }
 
     /** Returns the shards whose leader is on another machine and has a voter on {@code machine}. */

@@ -1,5 +1,13 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.NodeInfo;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
@@ -140,5 +148,39 @@ class LostLinkTest {
     private static void cutLink(Host first, Host second) {
         first.blockFramesTo(second);
         second.blockFramesTo(first);
+    }
+
+    @Test
+    void statusIncludesANodeThatOnlyTheOperatorCannotReach() {
+        scenario = new Scenario(1, Scenario.createSpec(3));
+        SimulatedClient operator = scenario.cluster.addClient(Role.OPERATOR);
+        cutLink(operator.host(), scenario.getMachine(1).getHost());
+
+        assertThat(scenario.cluster.await(operator.operations().getStatus()).nodes()).hasSize(3).allMatch(node -> node.isUp());
+    }
+
+    @Test
+    void nodeThatCannotReachTheLeaderOfTheCatalogGetsControllers() {
+        scenario = new Scenario(1, Scenario.createSpec(7));
+        List<NodeInfo> voters = scenario.cluster.findLeader(ShardIds.CATALOG).getReplica().getMembership().voters();
+        SimulatedMachine machine = scenario.cluster.getMachines().stream()
+                .filter(candidate -> !candidate.getNodes().getFirst().getInfo().isIn(voters))
+                .findFirst()
+                .orElseThrow();
+        cutLink(machine.getHost(), scenario.getLeaderMachine(ShardIds.CATALOG).getHost());
+        Set<String> responses = new HashSet<>();
+        scenario.cluster.getNetwork().addFilter((source, _, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && source.getNodeId() == machine.getNodes().getFirst().getInfo().id()
+                    && RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.RelayedResponse relayed) {
+                responses.add(ResponseFrame.CODEC.decode(relayed.frame()).response().getClass().getSimpleName());
+            }
+            return true;
+        });
+
+        scenario.cluster.await(scenario.operator.setController(ControllerScope.CLUSTER, "({})"));
+
+        // The node confirms an assignment only after it has fetched that assignment's controllers.
+        assertThat(scenario.scheduler.runUntil(() -> responses.contains("Done"), 15_000)).isTrue();
     }
 }

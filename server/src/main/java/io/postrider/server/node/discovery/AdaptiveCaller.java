@@ -1,5 +1,6 @@
 package io.postrider.server.node.discovery;
 
+import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -29,9 +30,12 @@ final class AdaptiveCaller {
     }
 
     void callNode(NodeInfo node, Request request, Consumer<Response> callback) {
+        callNode(node, null, request, callback);
+    }
+
+    void callNode(NodeInfo node, @Nullable NodeInfo relay, Request request, Consumer<Response> callback) {
         Stopwatch latency = new Stopwatch(router.getLoop());
-        router.callNode(
-                node, ShardIds.CATALOG, request, timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS), response -> {
+        router.callNodeOrRelay(node, () -> relay, request, timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS), response -> {
                     long timeoutMs = Math.min(MAX_TIMEOUT_MS, LATENCY_FACTOR * latency.getElapsedMs());
                     if (timeoutMs > MIN_TIMEOUT_MS) {
                         timeoutsMs.put(node, timeoutMs);

@@ -1,5 +1,7 @@
 package io.postrider.server.node.discovery;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
@@ -24,6 +26,7 @@ public final class CatalogClient {
     private final AdaptiveCaller caller;
     private final Router router;
     private long leaderId;
+ private int callCount;
 
     public CatalogClient(Discovery discovery, AddressBook addresses, Router router) {
         this.discovery = discovery;
@@ -54,7 +57,8 @@ public final class CatalogClient {
             return;
         }
         triedIds.add(node.id());
-        caller.callNode(addresses.resolveNode(node), request, response -> {
+        NodeInfo relay = chooseRelay(membership, node);
+        caller.callNode(addresses.resolveNode(node), relay, request, response -> {
             if (response instanceof Response.NotLeader notLeader) {
                 leaderId = notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId();
                 Membership reported = notLeader.membership();
@@ -71,6 +75,11 @@ public final class CatalogClient {
                 callback.accept(response);
             }
         });
+    }
+
+    private @Nullable NodeInfo chooseRelay(Membership membership, NodeInfo destination) {
+        List<NodeInfo> others = membership.voters().stream().filter(voter -> voter.id() != destination.id()).toList();
+        return others.isEmpty() ? null : addresses.resolveNode(others.get(Math.floorMod(callCount++, others.size())));
     }
 
     private void failCall(Consumer<Response> callback) {
