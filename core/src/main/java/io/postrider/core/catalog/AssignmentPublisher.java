@@ -1,9 +1,7 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.cluster.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
-import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** For one term of the catalog's leader, sends changed assignments to their nodes. Nodes never poll. */
 final class AssignmentPublisher {
@@ -115,7 +114,9 @@ final class AssignmentPublisher {
             Attempt attempt = Objects.requireNonNull(attempts.get(nodeId));
             Assignment assignment = CatalogViews.buildAssignment(state, nodeId);
             callCount++;
-            attempt.pending = router.callNodeOrRelay(assignment.entry().info(), () -> chooseRelay(assignment),
+            attempt.pending = router.callNodeOrRelay(
+                    assignment.entry().info(),
+                    () -> chooseRelay(assignment),
                     new ClusterRequest.Assign(assignment),
                     CALL_TIMEOUT_MS,
                     response -> {

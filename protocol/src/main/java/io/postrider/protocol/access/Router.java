@@ -1,8 +1,7 @@
 package io.postrider.protocol.access;
 
-import io.postrider.protocol.cluster.ShardIds;
-import java.util.function.Supplier;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
@@ -34,6 +33,7 @@ import io.postrider.protocol.topology.TopologySource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to the cluster, on a node or in a client. It receives the loop's response frames. */
@@ -130,7 +130,11 @@ public final class Router implements ClusterAccess {
 
     /** Like {@link #callNode}. If the node is silent for half of {@code timeoutMs}, it is called through the supplied relay, if any. */
     public Cancellable callNodeOrRelay(
-            NodeInfo node, Supplier<@Nullable NodeInfo> relaySupplier, Request request, long timeoutMs, Consumer<Response> callback) {
+            NodeInfo node,
+            Supplier<@Nullable NodeInfo> relaySupplier,
+            Request request,
+            long timeoutMs,
+            Consumer<Response> callback) {
         return caller.callNode(node, relaySupplier, ShardIds.CATALOG, request, timeoutMs, callback);
     }
 

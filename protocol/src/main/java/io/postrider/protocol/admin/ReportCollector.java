@@ -1,7 +1,5 @@
 package io.postrider.protocol.admin;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -13,8 +11,10 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the reports of the nodes that answer in time. A long list is split among delegates, so that no process
@@ -33,7 +33,7 @@ public final class ReportCollector implements Cancellable {
     private final List<NodeReport> reports = new ArrayList<>();
     private final List<Cancellable> steps = new ArrayList<>();
     private @Nullable NodeInfo firstResponder;
- private int openCount = 1;
+    private int openCount = 1;
 
     private ReportCollector(
             Router router, boolean isDetailed, Consumer<Failure> refusalListener, Consumer<List<NodeReport>> callback) {
@@ -82,8 +82,10 @@ public final class ReportCollector implements Cancellable {
     /** Tells {@code onDone} whether the node returned any report. */
     private void requestReports(NodeInfo node, ClusterRequest request, long timeoutMs, Consumer<Boolean> onDone) {
         long sentAtMs = router.getLoop().getWallClockMs();
-        steps.add(router.callNodeOrRelay(node, () -> firstResponder, request, timeoutMs, response -> { int previousCount = reports.size(); if (response instanceof ClusterResponse.NodeReports result) {
- firstResponder = Objects.requireNonNullElse(firstResponder, node);
+        steps.add(router.callNodeOrRelay(node, () -> firstResponder, request, timeoutMs, response -> {
+            int previousCount = reports.size();
+            if (response instanceof ClusterResponse.NodeReports result) {
+                firstResponder = Objects.requireNonNullElse(firstResponder, node);
                 NodeReport.ClockOffset offset = new NodeReport.ClockOffset(
                         result.wallClockMs() - router.getLoop().getWallClockMs(), result.wallClockMs() - sentAtMs);
                 result.reports().forEach(report -> reports.add(report.addClockOffset(offset)));

@@ -79,7 +79,8 @@ final class ShardRecovery {
         if (!acceptsDataLoss) {
             // No replica of an attempted shard knew a leader, so a quorum has elected this one since.
             leaderlessIds.removeIf(shardId -> attemptedIds.contains(shardId)
-                    && reports.listReplicas(shardId).stream().anyMatch(replica -> replica.report().waitReason() == null));
+                    && reports.listReplicas(shardId).stream()
+                            .anyMatch(replica -> replica.report().waitReason() == null));
         }
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
             replicaCalls.forEach(Cancellable::cancel);

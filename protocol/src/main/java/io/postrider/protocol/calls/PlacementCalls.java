@@ -1,10 +1,10 @@
 package io.postrider.protocol.calls;
 
-import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.MailboxMove;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.ErrorCode;
@@ -193,7 +193,7 @@ final class PlacementCalls {
         private final Target target;
         private final SharedResolutions resolutions;
         private int retryCount;
- private int pollCount;
+        private int pollCount;
 
         ItemMove(BulkRun<OperationResult.Located>.Item item, Target target, SharedResolutions resolutions) {
             this.item = item;
@@ -217,7 +217,9 @@ final class PlacementCalls {
                     return;
                 }
                 item.markChanged();
-                awaitLeadershipReturn(located.location().shardId(), new Failure(
+                awaitLeadershipReturn(
+                        located.location().shardId(),
+                        new Failure(
                                 ErrorCode.MOVE_ABORTED,
                                 "mailbox '" + item.getName() + "' is on "
                                         + located.node().getName()

@@ -50,6 +50,7 @@ final class LeaderTracker {
     private static final int FIRST_OUTAGE_REPORT_MS = 3000;
     private static final int MAX_OUTAGE_REPORT_INTERVAL_MS = 15_000;
     private static final int CONNECTION_INTERVAL_MS = 1000;
+    private static final int WATCH_TIMEOUT_MS = 120_000;
 
     private final int shardId;
     private final EventLoop loop;
@@ -60,6 +61,8 @@ final class LeaderTracker {
     private @Nullable NodeInfo leader;
     private @Nullable NodeInfo relay;
     private @Nullable Search search;
+    private Cancellable watch = Cancellable.NONE;
+    private long watchedLeaderId;
     private boolean confirmed;
     private long confirmedAtNs;
     private long lastSearchAtNs;
@@ -74,6 +77,8 @@ final class LeaderTracker {
 
     interface Listener {
         void onLeaderFound();
+
+        void onLeaderReplaced();
 
         /** Called at growing intervals while no leader responds. */
         void onOutage();
@@ -149,7 +154,7 @@ final class LeaderTracker {
     /** The handshakes of all callers would otherwise delay the first messages of a returning leader. */
     private void connectToPreferredLeader(long leaderId) {
         nextConnectionAtNs = confirmedAtNs + TimeUnit.MILLISECONDS.toNanos(CONNECTION_INTERVAL_MS);
-        NodeInfo preferred = findPreferredLeader();
+        NodeInfo preferred = topology.getSnapshot().findPreferredLeader(shardId);
         if (preferred != null && preferred.id() != leaderId && preferred.id() != connectedPreferredId) {
             caller.callNode(preferred, shardId, new ClusterRequest.Ping(), CONNECTION_INTERVAL_MS, response -> {
                 if (response instanceof Response.NotLeader) {
@@ -157,12 +162,6 @@ final class LeaderTracker {
                 }
             });
         }
-    }
-
-    private @Nullable NodeInfo findPreferredLeader() {
-        Topology.ShardEntry entry = topology.getSnapshot().getShard(shardId);
-        Topology.NodeEntry node = entry == null ? null : topology.getSnapshot().getNode(entry.preferredLeaderId());
-        return node == null ? null : node.info();
     }
 
     private void pingDirectly(NodeInfo node) {
@@ -204,7 +203,7 @@ final class LeaderTracker {
 
     void recordNotLeader(long nodeId, Response.NotLeader response) {
         learnMembership(response.membership());
-        NodeInfo preferred = findPreferredLeader();
+        NodeInfo preferred = topology.getSnapshot().findPreferredLeader(shardId);
         if (preferred != null && preferred.id() == nodeId) {
             connectedPreferredId = nodeId;
         }
@@ -218,6 +217,32 @@ final class LeaderTracker {
         if (search != null) {
             search.closePings(peer);
         }
+    }
+
+    /** Asks a follower to report the next election, of which a frozen leader would not tell the long polls that it holds. */
+    void watchLeader() {
+        if (leader == null || leader.id() == watchedLeaderId) {
+            return;
+        }
+        long leaderId = leader.id();
+        List<NodeInfo> followers =
+                getVoters().stream().filter(voter -> voter.id() != leaderId).toList();
+        if (followers.isEmpty()) {
+            return;
+        }
+        watch.cancel();
+        watchedLeaderId = leaderId;
+        NodeInfo follower = followers.get(loop.getRandom().nextInt(followers.size()));
+        watch = caller.callNode(
+                follower, shardId, new ClusterRequest.WatchLeader(leaderId), WATCH_TIMEOUT_MS, response -> {
+                    watchedLeaderId = 0;
+                    if (response instanceof Response.NotLeader notLeader
+                            && notLeader.leaderId() != 0
+                            && notLeader.leaderId() != leaderId) {
+                        recordNotLeader(leaderId, notLeader);
+                        listener.onLeaderReplaced();
+                    }
+                });
     }
 
     void clearLeader() {

@@ -55,6 +55,24 @@ public final class RemoteTopologySource implements TopologySource {
         startFetch();
     }
 
+    @Override
+    public @Nullable NodeInfo chooseWatchedNode() {
+        // A seed has no id.
+        NodeInfo connected = lastResponder;
+        List<NodeInfo> nodes = snapshot.getNodes().stream()
+                .filter(node -> node.state() == Topology.NodeState.ACTIVE)
+                .map(Topology.NodeEntry::info)
+                .toList();
+        if (connected != null
+                && nodes.stream()
+                        .anyMatch(node ->
+                                node.port() == connected.port() && node.host().equals(connected.host()))) {
+            return connected;
+        }
+        lastResponder = nodes.isEmpty() ? null : nodes.get(loop.getRandom().nextInt(nodes.size()));
+        return lastResponder;
+    }
+
     private void startFetch() {
         if (!fetching && !queuedCallbacks.isEmpty()) {
             fetching = true;

@@ -1,7 +1,5 @@
 package io.postrider.protocol.routing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
@@ -23,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Matches responses to requests. */
 public final class RpcCaller {
@@ -74,7 +74,12 @@ public final class RpcCaller {
 
     /** If {@code relaySupplier} returns a node when the request is due again, it goes through that node. */
     public Cancellable callNode(
-            NodeInfo node, Supplier<@Nullable NodeInfo> relaySupplier, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
+            NodeInfo node,
+            Supplier<@Nullable NodeInfo> relaySupplier,
+            int shardId,
+            Request request,
+            long timeoutMs,
+            Consumer<Response> callback) {
         NodeCall call = new NodeCall(node, relaySupplier, shardId, request, timeoutMs, callback);
         nodeCalls.add(call);
         call.transmitRequest(call.peer, timeoutMs);
@@ -129,27 +134,39 @@ public final class RpcCaller {
 
     private final class NodeCall implements Cancellable {
         private final NodeInfo node;
- private final Supplier<@Nullable NodeInfo> relaySupplier;
- private final int shardId;
+        private final Supplier<@Nullable NodeInfo> relaySupplier;
+        private final int shardId;
         private final Peer peer;
         private final Exchange exchange;
         private final long timeoutMs;
         private final Consumer<Response> callback;
         private Cancellable timer = Cancellable.NONE;
 
-        NodeCall(NodeInfo node, Supplier<@Nullable NodeInfo> relaySupplier, int shardId, Request request, long timeoutMs, Consumer<Response> callback) { this.node = node; this.relaySupplier = relaySupplier; this.shardId = shardId;
+        NodeCall(
+                NodeInfo node,
+                Supplier<@Nullable NodeInfo> relaySupplier,
+                int shardId,
+                Request request,
+                long timeoutMs,
+                Consumer<Response> callback) {
+            this.node = node;
+            this.relaySupplier = relaySupplier;
+            this.shardId = shardId;
             this.timeoutMs = timeoutMs;
             this.callback = callback;
             peer = getPeer(node, shardId);
             exchange = openExchange(shardId, request, (response, _) -> finishCall(response));
         }
 
-        void transmitRequest(Peer path, long remainingMs) { exchange.sendTo(path);
+        void transmitRequest(Peer path, long remainingMs) {
+            exchange.sendTo(path);
             long delayMs = Math.min(remainingMs, Math.max(MIN_RETRANSMIT_INTERVAL_MS, timeoutMs / 2));
             timer = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> {
                 if (remainingMs > delayMs) {
                     NodeInfo relay = relaySupplier.get();
-                    transmitRequest(relay == null ? peer : new RelayPeer(getPeer(relay, shardId), node.id(), shardId), remainingMs - delayMs);
+                    transmitRequest(
+                            relay == null ? peer : new RelayPeer(getPeer(relay, shardId), node.id(), shardId),
+                            remainingMs - delayMs);
                 } else {
                     failCall("did not respond within " + timeoutMs + " ms");
                 }

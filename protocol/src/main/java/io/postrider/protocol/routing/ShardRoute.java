@@ -63,6 +63,9 @@ final class ShardRoute implements LeaderTracker.Listener {
         unsentCalls.add(call);
         transmitUnsentCalls();
         check.request();
+        if (call.longHoldMs > 0 && request instanceof DataRequest.Execute) {
+            tracker.watchLeader();
+        }
         return call;
     }
 
@@ -107,6 +110,13 @@ final class ShardRoute implements LeaderTracker.Listener {
         }
         retransmitLostCalls();
         transmitUnsentCalls();
+    }
+
+    @Override
+    public void onLeaderReplaced() {
+        if (!calls.isEmpty()) {
+            tracker.startSearch();
+        }
     }
 
     @Override

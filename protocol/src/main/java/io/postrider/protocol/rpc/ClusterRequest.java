@@ -21,7 +21,7 @@ public sealed interface ClusterRequest extends Request {
     /** Returns the least role that may make this request. */
     default Role getRequiredRole() {
         return switch (this) {
-            case Ping _, GetTopology _, Relay _ -> Role.DEVICE;
+            case Ping _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
             case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
@@ -152,6 +152,13 @@ public sealed interface ClusterRequest extends Request {
     /** Makes the preferred node of the addressed shard lead it even if its machine is busy. Answered with {@code Done}. */
     @Tag(114)
     record ClaimLeadership() implements ClusterRequest {}
+    /** Answered by a follower with {@code NotLeader} once it knows that another node than {@code leaderId} leads. */
+    @Tag(118)
+    record WatchLeader(long leaderId) implements ClusterRequest {}
+
+    /** Answered with {@code Done} once the node is no longer active. */
+    @Tag(119)
+    record WatchNode() implements ClusterRequest {}
 
     /** Lists new device tokens, and is answered with {@code Done}. */
     @Tag(120)

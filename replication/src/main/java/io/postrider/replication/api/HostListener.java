@@ -25,4 +25,7 @@ public interface HostListener {
 
     /** A write or fsync failed, or the node is {@link SupersededException superseded}. All replicas of the loop have stopped, and the process should exit. */
     void onFatalError(IOException cause);
+
+    /** The replica has begun to follow another leader. */
+    default void onLeaderFound(Replica replica) {}
 }

@@ -51,6 +51,7 @@ final class ShardReplica implements ConsensusListener {
     private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
     private @Nullable SnapshotDownload download;
+    private long lastLeaderId;
     private boolean hasReceivedRaftMessage;
     private boolean isClosed;
 
@@ -134,6 +135,9 @@ final class ShardReplica implements ConsensusListener {
 
     ReplicaStatus getStatus() {
         String waitReason = getLeaderId() == 0 ? "no leader: waiting for a quorum of the voters" : null;
+        if (waitReason != null && context.store().isDiskFull()) {
+            waitReason += "; this node's disk is full, and a vote needs space";
+        }
         if (log.hasDiverged()) {
             waitReason = DIVERGENCE_REASON;
         }
@@ -167,6 +171,10 @@ final class ShardReplica implements ConsensusListener {
                     hasReceivedRaftMessage = true;
                     consensus.onMessage(sender, raftMessage, entries);
                     evictEntries();
+                    if (sender.getNodeId() != lastLeaderId && sender.getNodeId() == getLeaderId()) {
+                        lastLeaderId = sender.getNodeId();
+                        listener.onLeaderFound(handle);
+                    }
                 }
             }
             case Message.StateResponse response -> {
@@ -287,6 +295,7 @@ final class ShardReplica implements ConsensusListener {
         LOGGER.info("shard {}: elected leader of term {}", log.getShardId(), log.getTerm());
         cancelDownload();
         proposer = new Proposer(context, Objects.requireNonNull(consensus), applier);
+        lastLeaderId = context.getNodeId();
         applier.onElected(firstIndex);
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Follows one leader in one term: stores its entries and acknowledges them when they are durable. */
 final class FollowerRole {
- private static final int MIN_WARM_TICKS = 33;
+    private static final int MIN_WARM_TICKS = 33;
 
     private final ReplicaContext context;
     private final ConsensusListener listener;
@@ -21,8 +21,8 @@ final class FollowerRole {
     private long acknowledgedIndex;
     private long acceptedSequence;
     private long tickCount;
- private int silentTickCount;
- private int heartbeatTicks;
+    private int silentTickCount;
+    private int heartbeatTicks;
     private boolean isAcknowledgementDue;
 
     FollowerRole(ReplicaContext context, ConsensusListener listener, Peer leader, Runnable onLeaderSilent) {
@@ -56,7 +56,9 @@ final class FollowerRole {
                         .anyMatch(voter -> voter.id() == getLeaderId() && !voter.isSecondary());
     }
 
-    void onTick(long tickNumber) { tickCount++; silentTickCount++;
+    void onTick(long tickNumber) {
+        tickCount++;
+        silentTickCount++;
         if (isAcknowledgementDue && tickNumber % 2 == 0) {
             sendAcknowledgement();
         }
@@ -66,7 +68,7 @@ final class FollowerRole {
         leader = sender;
         probe.onLeaderHeard(append.roundTripMs());
         silentTickCount = 0;
- heartbeatTicks = 1 + append.idleDelayMs() / context.getSettings().heartbeatMs();
+        heartbeatTicks = 1 + append.idleDelayMs() / context.getSettings().heartbeatMs();
         matchIndex = Math.max(matchIndex, log.getCommitIndex());
         EntryIndex index = log.getIndex();
         long previousIndex = append.previous().index();

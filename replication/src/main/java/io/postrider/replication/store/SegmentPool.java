@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** The segments in use, and the spare files that later segments overwrite. */
 final class SegmentPool {
     private static final int SPARE_EXPIRY_TICKS = 200;
- private static final int RESERVED_FILE_COUNT = 2;
+    private static final int RESERVED_FILE_COUNT = 2;
 
     private final HostEnvironment environment;
     private final DiskQueue bulkQueue;
     private final ArrayDeque<Segment> liveSegments = new ArrayDeque<>();
     private final ArrayDeque<Spare> spares = new ArrayDeque<>();
     private final List<SegmentFile> reservedFiles = new ArrayList<>();
- private long tickCount;
+    private long tickCount;
     private @Nullable SegmentFile unfinishedSpare;
     private long preallocatedBytes;
     private boolean isPreallocating;
@@ -70,7 +70,8 @@ final class SegmentPool {
     private void reserveFiles() throws IOException {
         ReplicationSettings settings = environment.settings();
         for (Spare spare : List.copyOf(spares)) {
-            if (spare.file().getCapacity() == settings.minSegmentBytes() && reservedFiles.size() < RESERVED_FILE_COUNT) {
+            if (spare.file().getCapacity() == settings.minSegmentBytes()
+                    && reservedFiles.size() < RESERVED_FILE_COUNT) {
                 spares.remove(spare);
                 reservedFiles.add(spare.file());
             }

@@ -56,6 +56,7 @@ final class NodeLoop implements HostListener, LoopContext {
     private final Consumer<IOException> onFatalError;
     private final Router router;
     private final CatalogClient catalog;
+    private final RequestDispatcher dispatcher;
     private final Stopwatch uptime;
     private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
     private @Nullable ReplicaHost host;
@@ -78,6 +79,7 @@ final class NodeLoop implements HostListener, LoopContext {
         catalog = loopIndex == 0
                 ? agent.getCatalog()
                 : new CatalogClient(agent.getDiscovery(), agent.getAddresses(), router);
+        dispatcher = new RequestDispatcher(agent, router, environment.network(), supervisors);
     }
 
     static NodeLoop open(
@@ -99,11 +101,7 @@ final class NodeLoop implements HostListener, LoopContext {
                 loop.config.settings().replication(),
                 () -> loop.config.load().get().busyPercent());
         loop.host = ReplicaHost.open(hostEnvironment, loop);
-        environment
-                .network()
-                .setReceiver(
-                        FrameType.REQUEST,
-                        new RequestDispatcher(agent, loop.router, environment.network(), loop.supervisors));
+        environment.network().setReceiver(FrameType.REQUEST, loop.dispatcher);
         return loop;
     }
 
@@ -164,6 +162,7 @@ final class NodeLoop implements HostListener, LoopContext {
     }
 
     void applyAssignment(Assignment assignment) {
+        dispatcher.checkNodeState();
         assignment.systemShards().forEach(router::learnMembership);
         for (ShardPlan plan : assignment.plans()) {
             if (!plan.isEstablished()) {
@@ -285,6 +284,11 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public void onMembershipChanged(Replica replica) {
         Objects.requireNonNull(supervisors.get(replica.getShardId())).scheduleCheck();
+    }
+
+    @Override
+    public void onLeaderFound(Replica replica) {
+        Objects.requireNonNull(supervisors.get(replica.getShardId())).releaseWatches();
     }
 
     @Override

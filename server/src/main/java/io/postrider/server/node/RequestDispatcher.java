@@ -4,6 +4,7 @@ import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -19,9 +20,11 @@ import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.serving.HeldWatches;
 import io.postrider.server.node.serving.RequestRelay;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,6 +35,7 @@ final class RequestDispatcher implements Network.Receiver {
     private final Router router;
     private final Map<Integer, ShardSupervisor> supervisors;
     private final RequestRelay relay;
+    private final HeldWatches nodeWatches = new HeldWatches();
 
     /** Equal for the retransmissions of one call on one connection. */
     private record Responder(Peer sender, long callId) implements Consumer<Response> {
@@ -55,6 +59,18 @@ final class RequestDispatcher implements Network.Receiver {
         this.router = router;
         this.supervisors = supervisors;
         relay = new RequestRelay(router, agent.getAddresses(), network);
+        network.addDisconnectListener(peer -> {
+            nodeWatches.removeWatch(peer);
+            supervisors.values().forEach(supervisor -> supervisor.removeWatch(peer));
+        });
+    }
+
+    /** Tells idle clients that this node is leaving, while they can still learn of its successors. */
+    void checkNodeState() {
+        Assignment assignment = agent.getRegistration().getAssignment();
+        if (assignment != null && assignment.entry().state() != Topology.NodeState.ACTIVE) {
+            nodeWatches.releaseWatches(Response.DONE);
+        }
     }
 
     @Override
@@ -67,6 +83,18 @@ final class RequestDispatcher implements Network.Receiver {
             when sender.getRole() == Role.NODE -> relay.forwardResponse(sender, response);
             case ClusterRequest.RelayedRequest relayed
             when sender.getRole() == Role.NODE -> dispatchRelayed(sender, relayed);
+            case ClusterRequest.WatchLeader watch -> {
+                ShardSupervisor supervisor = supervisors.get(frame.shardId());
+                if (supervisor == null) {
+                    responder.accept(createRedirect(frame.shardId()));
+                } else {
+                    supervisor.watchLeader(watch.leaderId(), sender, responder);
+                }
+            }
+            case ClusterRequest.WatchNode _ -> {
+                nodeWatches.addWatch(sender, responder);
+                checkNodeState();
+            }
             default -> dispatchFrame(frame, sender.getPrincipal(), responder);
         }
     }
@@ -105,6 +133,8 @@ final class RequestDispatcher implements Network.Receiver {
             case ClusterRequest.GetControllers get
             when shardId != ShardIds.CATALOG ->
                 responder.accept(agent.getControllers().readCopy(get.knownVersion()));
+            case ClusterRequest.WatchLeader _, ClusterRequest.WatchNode _ ->
+                responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, "a watch request cannot be relayed"));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
 
             case ClusterRequest.Ping _,

@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
@@ -24,6 +25,7 @@ import io.postrider.server.node.placement.ReturnBackoff;
 import io.postrider.server.node.placement.SlowLeaderCheck;
 import io.postrider.server.node.policy.ControllerQuorum;
 import io.postrider.server.node.serving.HeldPings;
+import io.postrider.server.node.serving.HeldWatches;
 import io.postrider.server.node.serving.HostedShard;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.List;
@@ -55,6 +57,7 @@ final class ShardSupervisor {
     private final ShardService service;
     private final HostedShard shard;
     private final HeldPings heldPings;
+    private final HeldWatches leaderWatches = new HeldWatches();
     private final ControllerQuorum controllers;
     private final SlowLeaderCheck slowLeaderCheck;
     private final ReturnBackoff returnBackoff;
@@ -109,6 +112,7 @@ final class ShardSupervisor {
     void close() {
         isClosed = true;
         timer.cancel();
+        leaderWatches.releaseWatches(new Response.NotLeader(0, null));
         service.close();
     }
 
@@ -135,6 +139,23 @@ final class ShardSupervisor {
         } else if (!isClosed && checkIntervalMs >= MAX_CHECK_INTERVAL_MS) {
             runCheck();
         }
+    }
+
+    void watchLeader(long leaderId, Peer caller, Consumer<Response> responder) {
+        NodeInfo leader = replica.getLeader();
+        if (leader == null || leader.id() == leaderId) {
+            leaderWatches.addWatch(caller, responder);
+        } else {
+            responder.accept(shard.createRedirect());
+        }
+    }
+
+    void removeWatch(Peer caller) {
+        leaderWatches.removeWatch(caller);
+    }
+
+    void releaseWatches() {
+        leaderWatches.releaseWatches(shard.createRedirect());
     }
 
     void resignIfSlow() {
@@ -256,6 +277,7 @@ final class ShardSupervisor {
 
     private void onLeadershipChanged() {
         heldPings.releasePings();
+        releaseWatches();
         postponedOfferCount = 0;
         if (shard.isLeader() && ShardIds.isDataShard(replica.getShardId())) {
             loop.warmUpNode(() -> {});

@@ -8,11 +8,13 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedReplacementTest {
-    @Test
-    void idleClientOutlivesAllNodesThatItStartedWith() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15_000})
+    void idleClientOutlivesAllNodesThatItStartedWith(int delayMs) {
         ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
         List<SimulatedMachine> seeds = List.copyOf(fixture.cluster.getMachines());
         fixture.await(fixture.getOperator().createMailbox("rig"));
@@ -22,7 +24,7 @@ class SeedReplacementTest {
 
         fixture.addSite("site-0", 3).forEach(SimulatedMachine::start);
         fixture.waitUntilSettled();
-        fixture.runFor(15_000);
+        fixture.runFor(delayMs);
         seeds.forEach(seed -> fixture.await(fixture.getOperator().drain(Target.ofMachine(seed.getName()))));
         seeds.forEach(SimulatedMachine::destroy);
         assertThat(fixture.await(client.operations().describeMailbox("rig"))).isPresent();

@@ -167,9 +167,12 @@ class StaleCatalogTest {
 
     private void dropRequests(Class<? extends Request> requestClass) {
         cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
-            Request request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame).request() : null;
+            Request request =
+                    type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame).request() : null;
             return !requestClass.isInstance(
-                    request instanceof ClusterRequest.Relay relay ? RequestFrame.CODEC.decode(relay.frame()).request() : request);
+                    request instanceof ClusterRequest.Relay relay
+                            ? RequestFrame.CODEC.decode(relay.frame()).request()
+                            : request);
         });
     }
 

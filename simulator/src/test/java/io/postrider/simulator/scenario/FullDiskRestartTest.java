@@ -1,14 +1,15 @@
 package io.postrider.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
+import io.postrider.server.node.config.NodeSettings;
+import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
-import io.postrider.server.node.config.NodeSettings;
-import io.postrider.protocol.model.Limits;
-import io.postrider.simulator.harness.ClusterSpec;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskRestartTest {
     @ParameterizedTest
@@ -23,7 +24,8 @@ class FullDiskRestartTest {
                 machine.getDisks().forEach(disk -> disk.limitFreeBytes(0));
             }
             scenario.cluster.startMachines();
-            assertThat(scenario.scheduler.runUntil(() -> scenario.cluster.findLeader(shardId) != null, 5000)).isTrue();
+            assertThat(scenario.scheduler.runUntil(() -> scenario.cluster.findLeader(shardId) != null, 5000))
+                    .isTrue();
         }
 
         stream.sendMessage(20);

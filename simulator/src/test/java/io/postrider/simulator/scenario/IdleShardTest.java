@@ -1,17 +1,17 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.simulator.harness.SimulatedMachine;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.ShadowShard;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdleShardTest {
     private static final int SWEEP_PERIOD_MS = 1600;

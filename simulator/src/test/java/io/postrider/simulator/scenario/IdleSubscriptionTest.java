@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdleSubscriptionTest {
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
@@ -47,11 +49,14 @@ class IdleSubscriptionTest {
         assertThat(poll.resultNow()).hasSize(1);
     }
 
-    @Test
-    void followsTheSuccessorOfAFrozenLeader() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1000, 1500})
+    void followsTheSuccessorOfAFrozenLeader(int delayMs) {
+        scenario.scheduler.runFor(delayMs);
         scenario.getMachine(0).pause();
         stream.sendMessage(20);
-        scenario.scheduler.runFor(3000);
+        scenario.waitUntilAnswered(stream);
+        scenario.scheduler.runFor(50);
         assertThat(poll.resultNow()).hasSize(1);
     }
 }

@@ -1,16 +1,11 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.calls.ControllerScope;
-import io.postrider.protocol.rpc.ResponseFrame;
-import io.postrider.protocol.runtime.FrameType;
-import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.NodeInfo;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
+import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -18,6 +13,8 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -26,6 +23,9 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,13 +156,19 @@ class LostLinkTest {
         SimulatedClient operator = scenario.cluster.addClient(Role.OPERATOR);
         cutLink(operator.host(), scenario.getMachine(1).getHost());
 
-        assertThat(scenario.cluster.await(operator.operations().getStatus()).nodes()).hasSize(3).allMatch(node -> node.isUp());
+        assertThat(scenario.cluster.await(operator.operations().getStatus()).nodes())
+                .hasSize(3)
+                .allMatch(node -> node.isUp());
     }
 
     @Test
     void nodeThatCannotReachTheLeaderOfTheCatalogGetsControllers() {
         scenario = new Scenario(1, Scenario.createSpec(7));
-        List<NodeInfo> voters = scenario.cluster.findLeader(ShardIds.CATALOG).getReplica().getMembership().voters();
+        List<NodeInfo> voters = scenario.cluster
+                .findLeader(ShardIds.CATALOG)
+                .getReplica()
+                .getMembership()
+                .voters();
         SimulatedMachine machine = scenario.cluster.getMachines().stream()
                 .filter(candidate -> !candidate.getNodes().getFirst().getInfo().isIn(voters))
                 .findFirst()
@@ -171,9 +177,14 @@ class LostLinkTest {
         Set<String> responses = new HashSet<>();
         scenario.cluster.getNetwork().addFilter((source, _, type, frame, _) -> {
             if (type == FrameType.REQUEST
-                    && source.getNodeId() == machine.getNodes().getFirst().getInfo().id()
+                    && source.getNodeId()
+                            == machine.getNodes().getFirst().getInfo().id()
                     && RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.RelayedResponse relayed) {
-                responses.add(ResponseFrame.CODEC.decode(relayed.frame()).response().getClass().getSimpleName());
+                responses.add(ResponseFrame.CODEC
+                        .decode(relayed.frame())
+                        .response()
+                        .getClass()
+                        .getSimpleName());
             }
             return true;
         });
@@ -181,6 +192,7 @@ class LostLinkTest {
         scenario.cluster.await(scenario.operator.setController(ControllerScope.CLUSTER, "({})"));
 
         // The node confirms an assignment only after it has fetched that assignment's controllers.
-        assertThat(scenario.scheduler.runUntil(() -> responses.contains("Done"), 15_000)).isTrue();
+        assertThat(scenario.scheduler.runUntil(() -> responses.contains("Done"), 15_000))
+                .isTrue();
     }
 }

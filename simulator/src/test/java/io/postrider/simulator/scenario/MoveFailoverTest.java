@@ -69,7 +69,9 @@ class MoveFailoverTest {
         });
         Target site = Target.ofSite(scenario.getMachine(1).getSite());
 
-        OperationResult.Located result = scenario.cluster.await(scenario.operator.moveMailbox(Selector.of(MAILBOX), site)).get(MAILBOX);
+        OperationResult.Located result = scenario.cluster
+                .await(scenario.operator.moveMailbox(Selector.of(MAILBOX), site))
+                .get(MAILBOX);
 
         assertThat(site.matchesNode(result.node())).isTrue();
     }

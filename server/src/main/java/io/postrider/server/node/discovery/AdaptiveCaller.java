@@ -1,15 +1,14 @@
 package io.postrider.server.node.discovery;
 
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the nodes that the whole cluster shares: seeds and catalog replicas. A node's timeout follows its latency, so
@@ -35,7 +34,8 @@ final class AdaptiveCaller {
 
     void callNode(NodeInfo node, @Nullable NodeInfo relay, Request request, Consumer<Response> callback) {
         Stopwatch latency = new Stopwatch(router.getLoop());
-        router.callNodeOrRelay(node, () -> relay, request, timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS), response -> {
+        router.callNodeOrRelay(
+                node, () -> relay, request, timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS), response -> {
                     long timeoutMs = Math.min(MAX_TIMEOUT_MS, LATENCY_FACTOR * latency.getElapsedMs());
                     if (timeoutMs > MIN_TIMEOUT_MS) {
                         timeoutsMs.put(node, timeoutMs);

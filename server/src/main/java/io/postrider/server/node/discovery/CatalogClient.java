@@ -1,7 +1,5 @@
 package io.postrider.server.node.discovery;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
@@ -13,8 +11,10 @@ import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's calls to the catalog. Unlike the router, it tries each replica once and then fails, so that
@@ -26,7 +26,7 @@ public final class CatalogClient {
     private final AdaptiveCaller caller;
     private final Router router;
     private long leaderId;
- private int callCount;
+    private int callCount;
 
     public CatalogClient(Discovery discovery, AddressBook addresses, Router router) {
         this.discovery = discovery;
@@ -78,7 +78,9 @@ public final class CatalogClient {
     }
 
     private @Nullable NodeInfo chooseRelay(Membership membership, NodeInfo destination) {
-        List<NodeInfo> others = membership.voters().stream().filter(voter -> voter.id() != destination.id()).toList();
+        List<NodeInfo> others = membership.voters().stream()
+                .filter(voter -> voter.id() != destination.id())
+                .toList();
         return others.isEmpty() ? null : addresses.resolveNode(others.get(Math.floorMod(callCount++, others.size())));
     }
 
