@@ -18,7 +18,11 @@ Built-in objects and `ctx` are stored as constants, because no scan can exclude 
 
 ## Limits and Java values
 
-Sizes, depths and the values of Java briefcases are still checked only by commits, because no cheap test bounds them after each run.
+The depth of a JavaScript briefcase has no limit any more. It depended on the order in which commits met shared objects: a doubly linked list
+failed at 65 nodes if it was small or grew quickly, and otherwise grew beyond what clients could decode. An object below 64 levels now gets
+pages of its own, and clients decode without recursion.
+
+Sizes and the values of Java briefcases are still checked only by commits, because no cheap test bounds them after each run.
 With `onError: 'deadLetter'`, a commit that saw a transient excess skipped that message, so the verdict depended on its timing. Such a
 failure now always suspends. Every timing gives either the undisturbed result or a suspension after a prefix of it. The price is that a
 group whose briefcase is full for good stops, where it used to turn each further message into a dead letter.

@@ -34,14 +34,21 @@ class JsDate:
 
 @dataclass
 class JsValue:
-    """A typed array, an Error or a cyclic reference in its JSON form, such as `JsValue("$Float64Array", [0.5])`."""
+    """A typed array, an Error, a graph or a reference in its JSON form, such as `JsValue("$Float64Array", [0.5])`."""
 
     type_key: str
     content: Any
 
 
 _ELEMENT_TYPES = "Int8 Uint8 Uint8Clamped Int16 Uint16 Int32 Uint32 Float16 Float32 Float64 BigInt64 BigUint64".split()
-_JS_VALUE_KEYS = {"$error", "$ArrayBuffer", "$DataView", *(f"${name}Array" for name in _ELEMENT_TYPES)}
+_JS_VALUE_KEYS = {
+    "$error",
+    "$graph",
+    "$unreadable",
+    "$ArrayBuffer",
+    "$DataView",
+    *(f"${name}Array" for name in _ELEMENT_TYPES),
+}
 
 
 def _decode_date(text: str) -> datetime | JsDate:

@@ -31,3 +31,26 @@ assertEqual([...nested.table].filter(([index, { count }]) => count !== (index < 
 assertEqual(latest === nested.table.get(UPDATE_COUNT - 1), true);
 assertEqual(history.join(), Array.from({ length: UPDATE_COUNT }, (_, index) => `update ${index}`).join());
 deleteMailbox('store');
+
+const linkedList = defineGroup('linkedList', {
+  onMessage({ body: index }, { briefcase }) {
+    const node = { previous: briefcase.tail, links: Object.assign(new Map(), { unit: [index] }), holes: new Array(2) };
+    briefcase.tail?.links.set(new Set([node]), new RangeError('link', { cause: [node] }));
+    briefcase.head ??= node;
+    briefcase.tail = node;
+  },
+});
+createMailbox('list', { groups: linkedList });
+for (let index = 0; index < 400; index++) {
+  sendMessage('list', index);
+  waitUntilHandled('list');
+}
+const { head, tail } = getBriefcase('list', linkedList);
+let node = tail;
+for (let index = 399; index > 0; index--, node = node.previous) {
+  const [[key, error]] = node.previous.links;
+  assertEqual([node.links.unit, key.has(node), error.cause[0] === node, error.name, Object.keys(error)], [[index], true, true, 'RangeError', []]);
+  assertEqual([node.holes.length, Object.keys(node.holes)], [2, []]);
+}
+assertEqual(node === head, true);
+deleteMailbox('list');

@@ -55,14 +55,14 @@ class BriefcaseTest {
             b.proxy = new Proxy({}, {})                   | it is a Proxy
             b.lazy = { get value() { return 1; } }        | its property 'value' is not
             b[Symbol('key')] = 1                          | its property 'Symbol(key)' is not
-            for (let i = 0; i < 64; i++) b.next = [b.next] | nesting depth of at least 65
+            for (let i = 0; i < 99; i++) b.cause = new Error('', b) | nests more than 32 errors
             b.list = []; b.list.length = 1e9              | maxBriefcaseBytes
             """)
     void valueThatCannotBeRestoredFailsTheCommit(String statement, String expected) {
         assertThat(TestGroup.runStatements("const b = ctx.briefcase; " + statement))
                 .isInstanceOfSatisfying(TaskResult.Failed.class, failure -> {
                     // A limit is checked by the commit, and any other refusal ends the run itself.
-                    assertThat(failure.completedCount()).isEqualTo(expected.matches("nesting.*|max.*") ? 1 : 0);
+                    assertThat(failure.completedCount()).isEqualTo(expected.matches("nests.*|max.*") ? 1 : 0);
                     assertThat(failure.message()).contains(expected);
                 });
     }

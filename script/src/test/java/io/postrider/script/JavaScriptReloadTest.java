@@ -6,9 +6,13 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.value.ValueError;
+import io.postrider.protocol.value.ValueMap;
+import io.postrider.protocol.value.Values;
 import io.postrider.script.definition.DefinitionChecker;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -58,6 +62,7 @@ class JavaScriptReloadTest {
             Object.fromEntries(Array.from({ length: 500 }, (_, index) => ['k' + index, { index }]))
             new Map(Array.from({ length: 500 }, (_, index) => ['k' + index, [index]]))
             new Set(Array.from({ length: 1500 }, (_, index) => 'k' + index))
+            Array.from({ length: 62 + 40 * n }).reduce((child, _, index) => index % 2 ? [child] : { child }, b)
             ({ text: 'x'.repeat(9000), child: b })
             new Uint8Array(9000)""".lines().toList();
 
@@ -250,18 +255,85 @@ class JavaScriptReloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Array.from({ length: 70 }).reduce((child) => [child], 0)", "new Array(1e9)"})
-    void transientExcessGivesTheSameResultOrFailsACommit(String expression) {
+    @CsvSource(delimiter = '|', textBlock = """
+            Array.from({ length: 70 }).reduce((child) => [child], 0) | 0
+            new Array(1e9)                                           | 4
+            """)
+    void transientExcessGivesTheSameResultOrFailsACommit(String expression, int expectedFailureCount) {
         GroupDefinition definition = defineGroup("""
                 { createBriefcase: () => ({ sum: 0 }), onMessage({ body }, { briefcase }) {
                   briefcase.sum += body;
                   briefcase.excess = body === 2 ? %s : null;
                 } }""".formatted(expression));
         assertThat(ReloadComparison.countFailingSchedules(definition, List.of(1, 2, 3, 4), "{'sum':10,'excess':null}"))
-                .isEqualTo(4);
+                .isEqualTo(expectedFailureCount);
     }
 
-    /** Only a check after each run could see the excessive depth that the second run removes. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{ next }",
+                "next.previous = { next }",
+                "{ next, text: 'x'.repeat(200) }",
+                "Object.freeze({ next })",
+                "count % 9 ? Object.assign([], { next }) : { next }"
+            })
+    void listOfAnyLengthSurvivesAReload(String node) {
+        GroupDefinition definition = defineGroup("""
+                { onMessage({ body }, ctx) {
+                  let next = ctx.briefcase, length = 0;
+                  for (let count = 0; count < body; count++) next = %s;
+                  for (let node = next; node.next; node = node.next) length++;
+                  ctx.briefcase = body > 0 ? next : length;
+                } }""".formatted(node));
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(65, 20_000, 1, 0)))
+                .isEqualTo("20066");
+    }
+
+    @Test
+    void clientsDecodeALongLinkedListAsTheyDecodeAShortOne() {
+        GroupDefinition definition = defineGroup("""
+                { onMessage({ body }, { briefcase }) {
+                  for (let count = 0; count < body; count++) {
+                    const bytes = new Uint8Array(Object.assign(new ArrayBuffer(1), { unit: 'byte' }));
+                    const node = { previous: briefcase.tail, links: Object.assign(new Map(), { unit: [] }), bytes };
+                    briefcase.tail?.links.set(new Set([node]), new Error('', { cause: [node] }));
+                    briefcase.head ??= node;
+                    briefcase.tail = node;
+                  }
+                } }""");
+        try (TestGroup group = new TestGroup(definition)) {
+            for (int length = 1; length <= 1000; length++) {
+                group.commit(1);
+                if (length != 3 && length != 1000) {
+                    continue;
+                }
+                Map<?, ?> briefcase = (Map<?, ?>) Values.decodeGraph(Slice.of(group.encodeBriefcase()));
+                Map<?, ?> node = (Map<?, ?>) briefcase.get("tail");
+                for (int index = 1; index < length; index++) {
+                    Map<?, ?> previous = (Map<?, ?>) node.get("previous");
+                    var link = ((ValueMap) previous.get("links"))
+                            .entries()
+                            .entrySet()
+                            .iterator()
+                            .next();
+                    assertThat(((Set<?>) link.getKey()).contains(node)).isTrue();
+                    assertThat(((List<?>) ((ValueError) link.getValue())
+                                                    .properties()
+                                                    .get("cause"))
+                                            .getFirst()
+                                    == node)
+                            .isTrue();
+                    assertThat(previous.get("bytes")).isEqualTo(new byte[1]);
+                    node = previous;
+                }
+                assertThat(node == briefcase.get("head")).isTrue();
+                assertThat(group.getBriefcaseJson().startsWith("{'$graph'")).isEqualTo(length == 1000);
+            }
+        }
+    }
+
+    /** Only a check after each run could see the excessive size that the second run removes. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -272,11 +344,9 @@ class JavaScriptReloadTest {
                 "new TextDecoder().decode(new Uint8Array(Object.keys(Object.create(null))))"
             })
     void ordinaryCodeIsNotCheckedAfterEachRun(String statement) {
-        try (TestGroup group = new TestGroup(
-                defineGroup(
-                        "{ onMessage(message, ctx) { if (message.body < 0) { " + statement
-                                + "\n} ctx.briefcase = 0; for (let depth = 0; depth < message.body; depth++) ctx.briefcase = [ctx.briefcase]; } }"))) {
-            assertThat(group.handle(100, 0).completedCount()).isPositive();
+        try (TestGroup group = new TestGroup(defineGroup("{ onMessage(message, ctx) { if (message.body < 0) { "
+                + statement + "\n} ctx.briefcase = new Array(message.body); } }"))) {
+            assertThat(group.handle(1_000_000_000, 0).completedCount()).isPositive();
         }
     }
 

@@ -52,6 +52,7 @@ final class JsonToValue {
 
     private Object convertTypedNode(String key, JsonNode content, int depth) {
         boolean hasExpectedType = switch (key) {
+            case "$graph", "$unreadable" -> false;
             case "$object", "$error" -> content.isObject();
             case "$ref" -> content.intValue() >= 0 && content.intValue() < containers.size();
             case "$set" -> content.isArray();

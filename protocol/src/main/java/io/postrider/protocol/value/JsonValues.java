@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import java.util.Arrays;
 import java.util.Map;
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Other typed arrays are like {@code {"$Float64Array": [0.5]}}, and errors are {@code {"$error": {"name": ...}}}. In a
  * cyclic value, {@code {"$ref": n}} repeats the array, object, Set, Map or error that starts n-th, counted from 0.
+ *
+ * <p>A value that would be too deep or repeat too much is {@code {"$graph": [...]}}, in which {@code $ref} is an index.
  */
 public final class JsonValues {
     static final Map<String, TypedArray.Type> ARRAY_TYPES_BY_KEY = Arrays.stream(TypedArray.Type.values())
             .collect(Collectors.toUnmodifiableMap(type -> "$" + type.className, type -> type));
 
-    private static final Set<String> TYPE_KEYS =
-            Set.of("$number", "$bigint", "$bytes", "$date", "$set", "$map", "$error", "$object");
+    private static final Set<String> TYPE_KEYS = Set.of(
+            "$number", "$bigint", "$bytes", "$date", "$set", "$map", "$error", "$object", "$graph", "$unreadable");
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             // Python's json.dumps writes NaN and Infinity.
@@ -61,9 +64,13 @@ public final class JsonValues {
         return new JsonToValue().encode(json);
     }
 
-    /** Throws {@link MalformedDataException} for an invalid value. The result's {@code toString} is JSON text. */
+    /** Throws {@link MalformedDataException} for an invalid value, or if its views copy too much. The result's {@code toString} is JSON text. */
     public static JsonNode toJson(Slice value) {
-        return new ValueToJson().decode(value);
+        try {
+            return new ValueToJson().decode(value);
+        } catch (MalformedDataException _) {
+            return new ValueToJson().decodeGraph(value);
+        }
     }
 
     /** JSON Schema's {@code $ref} has a string, and stays an ordinary key. */

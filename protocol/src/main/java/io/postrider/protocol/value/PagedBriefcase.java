@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The stored form of a large JavaScript briefcase: a patch whose keys are decimal page ids. An object that is large, or
+ * The stored form of a large JavaScript briefcase: a patch whose keys are decimal page ids. An object that is large or deep, or
  * that has several referrers, is a linked list of pages, and occurs in other pages as a {@link ValueTag#PAGE_REFERENCE}.
  * Page 0 holds the briefcase's value. A page has these fields, which are variable-length integers unless noted:
  *
@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
  *   <li>{@link ValueTag#PAGE}, and the int32 id of the next page or 0
  *   <li>a count, and the id of each page reference in the entries
  *   <li>the number of entries
- *   <li>the length of the header, which only a first page has: a tag, the nesting depth and the object's attributes
+ *   <li>the length of the header, which only a first page has: a tag, the nesting depth at which its entries start, and the object's attributes
  *   <li>the entries: elements, keys that alternate with values, the bytes of an {@code ArrayBuffer} ({@link
  *       ValueTag#TYPED_ARRAY}), or one complete value ({@link ValueTag#NULL})
  * </ol>

@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one value into Java collections. */
-final class TreeDecoder {
+sealed class TreeDecoder permits GraphDecoder {
     /** Callers traverse the result as a tree, in which nested references multiply the size. */
     private static final long MAX_REFERENCED_BYTES = 16 << 20;
 
@@ -85,15 +85,15 @@ final class TreeDecoder {
             case WITH_PROPERTIES -> {
                 Values.checkDepth(depth + 1, Values.MAX_DEPTH);
                 reader.skipHeader();
-                Object owner = readValue(depth + 1);
-                ValueValidator.requireProperties(reader);
-                readValue(depth + 1);
-                yield owner;
+                yield readOwner(depth + 1);
             }
             case ERROR -> readError(depth);
             case REFERENCE -> readReference();
         };
-        if (type != ValueType.BYTES && type != ValueType.TYPED_ARRAY && type != ValueType.REFERENCE) {
+        if (type != ValueType.BYTES
+                && type != ValueType.TYPED_ARRAY
+                && type != ValueType.REFERENCE
+                && type != ValueType.WITH_PROPERTIES) {
             lastBuffer = null;
         }
         if (type.hasIdentity() && depth > 0) {
@@ -102,6 +102,22 @@ final class TreeDecoder {
                     new ReferenceTarget(value, reader.getPosition() + referencedBytes - expandedPosition, lastBuffer));
         }
         return value;
+    }
+
+    /** Reads an object and its named properties. */
+    @Nullable
+    Object readOwner(int depth) {
+        Object owner = readValue(depth);
+        byte[] buffer = lastBuffer;
+        skipNamedProperties(depth);
+        lastBuffer = buffer;
+        return owner;
+    }
+
+    /** A later reference may point into them. */
+    final void skipNamedProperties(int depth) {
+        ValueValidator.requireProperties(reader);
+        readValue(depth);
     }
 
     private <T> T beginContainer(T container, int depth) {
@@ -125,9 +141,13 @@ final class TreeDecoder {
             return null;
         }
         // Nobody traverses a cyclic value as a tree.
-        referencedBytes += isCyclic ? 0 : target.expandedBytes;
-        checkExpansion(referencedBytes, reader.getPosition() - startPosition);
+        countReference(isCyclic ? 0 : target.expandedBytes);
         return target.value;
+    }
+
+    void countReference(long expandedBytes) {
+        referencedBytes += expandedBytes;
+        checkExpansion(referencedBytes, reader.getPosition() - startPosition);
     }
 
     static void checkExpansion(long expandedBytes, int encodedBytes) {
@@ -162,7 +182,7 @@ final class TreeDecoder {
         return type == TypedArray.Type.UINT8 ? content : new TypedArray(type, content);
     }
 
-    private Object readElements(Collection<@Nullable Object> elements, int count, int depth) {
+    Object readElements(Collection<@Nullable Object> elements, int count, int depth) {
         for (int index = 0; index < count; index++) {
             elements.add(readValue(depth));
         }
@@ -174,12 +194,15 @@ final class TreeDecoder {
         Map<@Nullable Object, @Nullable Object> entries =
                 keyIdentity == null ? new LinkedHashMap<>() : keyIdentity.createMap();
         ValueMap map = beginContainer(new ValueMap(entries), depth);
-        int count = reader.beginMap();
+        readEntries(entries, reader.beginMap(), depth + 1);
+        return map;
+    }
+
+    void readEntries(Map<@Nullable Object, @Nullable Object> entries, int count, int depth) {
         for (int index = 0; index < count; index++) {
-            entries.put(readValue(depth + 1), readValue(depth + 1));
+            entries.put(readValue(depth), readValue(depth));
         }
         hasEqualKeys |= entries.size() < count;
-        return map;
     }
 
     private Object readError(int depth) {
@@ -190,7 +213,7 @@ final class TreeDecoder {
         return error;
     }
 
-    private Object readProperties(Map<String, @Nullable Object> object, ObjectShape shape, int depth) {
+    Object readProperties(Map<String, @Nullable Object> object, ObjectShape shape, int depth) {
         for (int index = 0; index < shape.getKeyCount(); index++) {
             object.put(shape.getKey(index), readValue(depth));
         }

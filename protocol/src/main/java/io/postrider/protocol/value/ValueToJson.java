@@ -8,6 +8,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -24,6 +25,9 @@ final class ValueToJson {
     /** The number of each container of a cyclic value. */
     private @Nullable IdentityHashMap<Object, Integer> containerIndexes;
 
+    /** The elements of {@code $graph}, or null for the nested form. */
+    private @Nullable List<Object> graphNodes;
+
     private int encodedBytes;
     private long binaryBytes;
     private int depth;
@@ -38,12 +42,45 @@ final class ValueToJson {
         return convertValue(value);
     }
 
+    /** Lists each container and binary value once, so the result is shallow and grows only with {@code encoded}. */
+    JsonNode decodeGraph(Slice encoded) {
+        Object root = GraphDecoder.decodeRemaining(new ValueReader().reset(encoded));
+        List<Object> nodes = new ArrayList<>();
+        graphNodes = nodes;
+        containerIndexes = new IdentityHashMap<>();
+        convertValue(root);
+        ArrayNode array = NODES.arrayNode();
+        for (int index = 0; index < nodes.size(); index++) {
+            array.add(convertContent(nodes.get(index)));
+        }
+        return NODES.objectNode().set("$graph", array);
+    }
+
     private JsonNode convertValue(@Nullable Object value) {
+        boolean isBinary = value instanceof byte[] || value instanceof TypedArray;
+        boolean isContainer = value instanceof Collection
+                || value instanceof Map
+                || value instanceof ValueMap
+                || value instanceof ValueError;
+        if (value != null && containerIndexes != null && (isContainer || (isBinary && graphNodes != null))) {
+            Integer index = containerIndexes.putIfAbsent(value, containerIndexes.size());
+            if (index == null && graphNodes != null) {
+                index = graphNodes.size();
+                graphNodes.add(value);
+            }
+            if (index != null) {
+                return NODES.objectNode().put("$ref", index);
+            }
+        }
         // Even a cyclic value repeats these, because they are not containers.
         if ((value instanceof TypedArray array ? array.content() : value) instanceof byte[] content) {
             binaryBytes += content.length;
             TreeDecoder.checkExpansion(binaryBytes, encodedBytes);
         }
+        return convertContent(value);
+    }
+
+    private JsonNode convertContent(@Nullable Object value) {
         return switch (value) {
             case null -> NODES.nullNode();
             case Boolean bool -> NODES.booleanNode(bool);
@@ -63,13 +100,7 @@ final class ValueToJson {
                                 convertElements(IntStream.range(0, array.getLength())
                                         .mapToObj(array::getElement)
                                         .toList()));
-            default -> {
-                Integer index =
-                        containerIndexes == null ? null : containerIndexes.putIfAbsent(value, containerIndexes.size());
-                yield index == null
-                        ? convertContainer(value)
-                        : NODES.objectNode().put("$ref", index);
-            }
+            default -> convertContainer(value);
         };
     }
 

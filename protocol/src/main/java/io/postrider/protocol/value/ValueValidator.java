@@ -38,9 +38,11 @@ final class ValueValidator {
             case ARRAY, SET, MAP, OBJECT, ERROR -> validateElements(reader.skipHeader(), depth + 1);
             case WITH_PROPERTIES -> {
                 reader.skipHeader();
-                validateElements(1, depth + 1);
+                Values.checkDepth(depth + 1, maxDepth);
+                int bufferSize = validateValue(depth + 1);
                 requireProperties(reader);
                 validateElements(1, depth + 1);
+                return bufferSize;
             }
             case BYTES, TYPED_ARRAY -> {
                 bufferSizes.set(index, validateBinary(depth));

@@ -54,6 +54,15 @@ public final class Values {
         return result;
     }
 
+    /** Like {@link #decode}, but also accepts shared objects whose depth or repetitions exceed the limits of a tree. */
+    public static @Nullable Object decodeGraph(Slice value) {
+        try {
+            return decode(value);
+        } catch (MalformedDataException _) {
+            return GraphDecoder.decodeRemaining(new ValueReader().reset(value));
+        }
+    }
+
     /** Throws {@link MalformedDataException} unless {@code value} is one valid value within {@code maxNestingDepth}. */
     public static void validate(Slice value, int maxNestingDepth) {
         new ValueReader().reset(value).validateRemaining(maxNestingDepth);

@@ -3,10 +3,12 @@ package io.postrider.protocol.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -36,15 +38,20 @@ class ReferenceLimitsTest {
         }
         writer.writeBytes(new byte[BUFFER_BYTES]);
         assertRefused(Values::decode);
+        assertRefused(Values::decodeGraph);
+        assertRefused(JsonValues::toJson);
     }
 
     @Test
-    void jsonOfACyclicValueCannotRepeatABufferWithoutLimit() {
+    void jsonOfACyclicValueCannotRepeatABufferWithoutLimit() throws Exception {
         int bufferPosition = beginCyclicArrayWithBuffer();
         for (int index = 0; index < REFERENCE_COUNT; index++) {
             writer.writeReference(bufferPosition);
         }
-        assertRefused(JsonValues::toJson);
+        JsonNode nodes = JsonValues.toJson(output.toSlice()).get("$graph");
+        assertThat(nodes).hasSize(2);
+        assertThat(nodes.get(0).toString()).startsWith("[{\"$ref\":0},{\"$ref\":1},{\"$ref\":1},");
+        assertThat(nodes.get(1).get("$bytes").binaryValue()).hasSize(BUFFER_BYTES);
     }
 
     @Test
@@ -52,7 +59,17 @@ class ReferenceLimitsTest {
         writeChain(Values.MAX_DEPTH - 1);
         assertThat(JsonValues.toJson(output.toSlice()).toString()).endsWith("[" + "]".repeat(Values.MAX_DEPTH));
         writeChain(Values.MAX_DEPTH);
-        assertRefused(JsonValues::toJson);
+        JsonNode nodes = JsonValues.toJson(output.toSlice()).get("$graph");
+        assertThat(nodes).hasSize(Values.MAX_DEPTH + 1);
+        assertThat(nodes.get(Values.MAX_DEPTH)).hasToString("[{\"$ref\":" + (Values.MAX_DEPTH - 1) + "}]");
+    }
+
+    @Test
+    void onlyAGraphMayRepeatWithoutLimit() {
+        writeChain(20_000);
+        assertRefused(Values::decode);
+        List<?> nodes = (List<?>) Values.decodeGraph(output.toSlice());
+        assertThat(((List<?>) nodes.getLast()).getFirst() == nodes.get(19_998)).isTrue();
     }
 
     @Test

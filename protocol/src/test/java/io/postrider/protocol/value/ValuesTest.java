@@ -133,7 +133,8 @@ class ValuesTest {
             hex = "0b02" + hex + "11" + HexFormat.of().toHexDigits((byte) (hex.length() / 2));
         }
         Slice value = parseHex(hex);
-        assertThatThrownBy(() -> JsonValues.toJson(value)).hasMessageContaining("references expand");
+        assertThatThrownBy(() -> Values.decode(value)).hasMessageContaining("references expand");
+        assertThat(JsonValues.toJson(value).get("$graph")).hasSize(31);
     }
 
     @Test

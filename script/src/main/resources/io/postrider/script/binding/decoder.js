@@ -126,7 +126,7 @@ export class Decoder extends ByteReader {
         return this.readReference(start);
       case Tag.WITH_PROPERTIES:
         this.checkDepth(depth + 1);
-        return this.readNamedProperties(this.readValue(depth + 1), depth + 1);
+        return this.readOwner(depth + 1);
       case Tag.ATTRIBUTE:
         return this.readWithAttribute(depth);
       default:
@@ -169,12 +169,27 @@ export class Decoder extends ByteReader {
     return object;
   }
 
+  /** Reads an object and its named properties. @param {number} depth */
+  readOwner(depth) {
+    return this.readNamedProperties(this.readValue(depth), depth);
+  }
+
   /** @param {any} owner @param {number} depth */
   readNamedProperties(owner, depth) {
-    const tag = this.bytes[this.position];
+    const tag = this.readByte();
     if (tag !== OBJECT) throw new TypeError(`named properties have the tag ${tag}; expected an object`);
-    for (const [key, value] of Object.entries(this.readValue(depth))) defineValue(owner, key, value);
-    return owner;
+    return this.defineProperties(owner, this.readShape(depth + 1).keys, 0, depth + 1);
+  }
+
+  /** @template {object} T @param {T} object @param {string[]} keys @param {number} hiddenKeyMask @param {number} depth */
+  defineProperties(object, keys, hiddenKeyMask, depth) {
+    for (let index = 0; index < keys.length; index++) this.defineProperty(object, keys, index, hiddenKeyMask, depth);
+    return object;
+  }
+
+  /** @param {object} object @param {string[]} keys @param {number} index @param {number} hiddenKeyMask @param {number} depth */
+  defineProperty(object, keys, index, hiddenKeyMask, depth) {
+    defineValue(object, keys[index], this.readValue(depth), index > 30 || ((hiddenKeyMask >> index) & 1) === 0);
   }
 
   /** @param {unknown[]} array @param {number} count @param {number} depth */
@@ -244,10 +259,7 @@ export class Decoder extends ByteReader {
     const hiddenKeyMask = this.readVarInt();
     Object.setPrototypeOf(error, (ERROR_TYPES.find(({ name }) => name === typeName) ?? Error).prototype);
     delete error.stack;
-    this.readShape(depth).keys.forEach((key, index) => {
-      defineValue(error, key, this.readValue(depth), index > 30 || ((hiddenKeyMask >> index) & 1) === 0);
-    });
-    return error;
+    return this.defineProperties(error, this.readShape(depth).keys, hiddenKeyMask, depth);
   }
 
   /** @param {number} start */

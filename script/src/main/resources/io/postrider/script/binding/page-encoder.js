@@ -13,6 +13,11 @@ export const MAX_INLINE_BYTES = 4096;
 /** Higher, because a loop over a paged array is much slower than one over an ordinary array. */
 const MAX_INLINE_ARRAY_BYTES = 16 << 10;
 
+/** A deeper object gets pages of its own, so that a briefcase has no depth limit, which only a commit could enforce. */
+export const MAX_INLINE_DEPTH = 64;
+/** How much deeper the objects may nest that cannot be decoded lazily. */
+const MAX_UNPAGED_DEPTH = 32;
+
 /** Not below the length of a pooled array, whose buffer is shared. */
 const MAX_INSPECTED_LENGTH = 1024;
 
@@ -71,6 +76,8 @@ export class PageEncoder extends BriefcaseEncoder {
   bufferBytes = 0;
   /** @type {ArrayBufferView[]} The typed arrays that are written as if they had no named property. */
   uninspectedArrays = [];
+  /** @type {Chain[]} The objects that this pass has given pages for their depth. */
+  deepChains = [];
 
   /** Fills `drafts`. The pass is repeated if it gave pages to an object, which it had already written. @param {PageStore} store */
   draftOpenChains(store) {
@@ -82,6 +89,8 @@ export class PageEncoder extends BriefcaseEncoder {
         this.discardDrafts();
         this.positions = new NativeMap();
         for (let index = 0; index < chainCount; index++) this.draftChain(store.openChains[index]);
+        // Otherwise a long list would need a pass for each part.
+        for (const chain of this.deepChains) this.draftChain(chain);
       }
     } catch (error) {
       throw convertError(error, (this.drafts.at(-1)?.chain.depth ?? 0) > 1 ? 'briefcase[...]' : 'briefcase');
@@ -102,6 +111,15 @@ export class PageEncoder extends BriefcaseEncoder {
     super.checkSize(additionalBytes - PAGE_BYTES);
   }
 
+  /** @param {number} depth @param {number} entryCount */
+  checkContainer(depth, entryCount) {
+    if (depth > MAX_INLINE_DEPTH + MAX_UNPAGED_DEPTH)
+      throw new RangeError(
+        `briefcase nests more than ${MAX_UNPAGED_DEPTH} errors or collections with named properties`,
+      );
+    this.checkSize(entryCount);
+  }
+
   /** @param {number} valueBytes */
   checkStoreSize(valueBytes) {
     super.checkSize(valueBytes);
@@ -114,6 +132,7 @@ export class PageEncoder extends BriefcaseEncoder {
     this.references = [];
     this.bufferBytes = 0;
     this.uninspectedArrays = [];
+    this.deepChains = [];
   }
 
   /** @param {Chain} chain @param {Page[]} pages */
@@ -127,10 +146,15 @@ export class PageEncoder extends BriefcaseEncoder {
   writeObject(object, depth) {
     let chain = this.store.chainsByValue.get(object);
     if (chain === undefined) {
-      if (!this.positions?.has(object) && (this.writeConstant(object) || this.tryWriteInline(object, depth))) return;
+      const isShared = this.positions?.has(object);
+      if (!isShared && this.writeConstant(object)) return;
+      const isDeep = depth > MAX_INLINE_DEPTH && this.chooseTag(object) !== Tag.NULL;
+      if (!isShared && !isDeep && this.tryWriteInline(object, depth)) return;
       const tag = this.chooseTag(object);
-      if (tag !== Tag.NULL && tag !== Tag.TYPED_ARRAY && !this.positions?.has(object)) this.checkContainer(depth, 0);
-      chain = this.store.chainsByValue.get(object) ?? this.store.addObject(object, tag, depth);
+      // A single entry is decoded together with its referrer, so its depth continues.
+      const chainDepth = tag === Tag.NULL ? depth : Math.min(depth, 2);
+      chain = this.store.chainsByValue.get(object) ?? this.store.addObject(object, tag, chainDepth);
+      if (isDeep && !isShared) this.deepChains.push(chain);
     }
     chain.depth = Math.min(chain.depth, depth);
     this.output.writeHeader(Tag.PAGE_REFERENCE, chain.first.id);

@@ -2,7 +2,7 @@ import { BriefcaseDecoder } from './briefcase-decoder.js';
 import { BriefcaseEncoder } from './briefcase-encoder.js';
 import { NativeMap } from './collections.js';
 import { limits } from './control.js';
-import { MAX_INLINE_BYTES, PageEncoder } from './page-encoder.js';
+import { MAX_INLINE_BYTES, MAX_INLINE_DEPTH, PageEncoder } from './page-encoder.js';
 import { PageStore } from './page-store.js';
 import { BriefcaseForm, output } from './protocol.js';
 
@@ -17,17 +17,23 @@ let decodedBytes = 0;
 
 const TOO_LARGE = Symbol('too large');
 
-/** Stops as soon as the briefcase proves too large for one value. */
+/** Stops as soon as the briefcase proves too large or too deep for one value. */
 class WholeEncoder extends BriefcaseEncoder {
   /** @param {number} additionalBytes */
   checkSize(additionalBytes) {
     if (this.output.position - this.start + additionalBytes > MAX_INLINE_BYTES) throw TOO_LARGE;
     super.checkSize(additionalBytes);
   }
+
+  /** @param {number} depth @param {number} entryCount */
+  checkContainer(depth, entryCount) {
+    if (depth > MAX_INLINE_DEPTH) throw TOO_LARGE;
+    this.checkSize(entryCount);
+  }
 }
 
-const wholeEncoder = new WholeEncoder(limits.maxBriefcaseBytes, limits.maxNestingDepth, output);
-const pageEncoder = new PageEncoder(limits.maxBriefcaseBytes, limits.maxNestingDepth);
+const wholeEncoder = new WholeEncoder(limits.maxBriefcaseBytes, MAX_INLINE_DEPTH, output);
+const pageEncoder = new PageEncoder(limits.maxBriefcaseBytes, MAX_INLINE_DEPTH);
 
 /** An attached group with its live briefcase. Any exception makes it invalid. */
 export class Slot {

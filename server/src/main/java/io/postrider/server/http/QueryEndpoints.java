@@ -4,6 +4,7 @@ import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.server.view.Trees;
@@ -35,7 +36,14 @@ record QueryEndpoints(Gateway gateway) {
     Supplier<?> getBriefcase(Parameters parameters) {
         CompletableFuture<EncodedValue> briefcase = getClient(parameters)
                 .getBriefcase(gateway.getName(parameters, "mailbox"), gateway.getName(parameters, "group"));
-        return () -> Map.of("briefcase", JsonValues.toJson(briefcase.join().bytes()));
+        return () -> {
+            try {
+                return Map.of("briefcase", JsonValues.toJson(briefcase.join().bytes()));
+            } catch (MalformedDataException exception) {
+                throw new PostriderException(
+                        ErrorCode.LIMIT_EXCEEDED, "the briefcase has no JSON form: " + exception.getMessage());
+            }
+        };
     }
 
     private ClusterClient getClient(Parameters parameters) {

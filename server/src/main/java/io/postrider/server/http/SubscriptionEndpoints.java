@@ -7,6 +7,7 @@ import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
@@ -120,8 +121,17 @@ final class SubscriptionEndpoints {
                     message.sender(),
                     message.sequence(),
                     message.acceptedAtMs(),
-                    JsonValues.toJson(message.body().bytes())));
+                    convertBody(message)));
         }
         return new Page(messages, page.nextOffset());
+    }
+
+    /** One body must not keep a reader from the others. */
+    private static JsonNode convertBody(Message message) {
+        try {
+            return JsonValues.toJson(message.body().bytes());
+        } catch (MalformedDataException exception) {
+            return Reply.MAPPER.createObjectNode().put("$unreadable", exception.getMessage());
+        }
     }
 }

@@ -30,7 +30,7 @@ public final class Trees {
     }
 
     private static void writeTree(ValueWriter writer, @Nullable Object tree) {
-        if (tree instanceof EncodedValue(Slice bytes)) {
+        if (tree instanceof EncodedValue(Slice bytes, boolean _)) {
             writer.getOutput().writeRaw(bytes.array(), bytes.offset(), bytes.length());
         } else if (tree instanceof Map<?, ?> members) {
             writer.beginObject(ObjectShape.of(members.keySet().toArray(String[]::new)));

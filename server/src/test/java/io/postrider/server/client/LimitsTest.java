@@ -58,7 +58,7 @@ class LimitsTest extends ClientFixture {
         assertThat(assertFailsWith(ErrorCode.LIMIT_EXCEEDED, client.sendMessage(mailbox, List.of(nested))))
                 .hasMessageContainingAll("maxNestingDepth", "64");
         sendMessages(mailbox, Map.of("depth", 65));
-        assertThat(findHandlerError()).contains("maxNestingDepth", "64");
+        assertThat(awaitBriefcase(mailbox, "sizer")).isEqualTo(List.of(nested));
     }
 
     @Test

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.client.PostriderClient;
+import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.value.JsonValues;
 import io.postrider.server.http.TestCluster.Result;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -54,6 +59,47 @@ class HttpApiTest {
                 .isEmpty();
         callAsDevice("DELETE /v1/subscriptions" + key, "");
         assertError(callAsDevice("GET /v1/subscriptions/messages" + key, ""), 404, "SUBSCRIPTION_NOT_FOUND");
+    }
+
+    @Test
+    void bodyAboveTheExpansionLimitDoesNotFailItsPage() throws Exception {
+        GroupSpec group = PostriderClient.defineGroup("views", """
+                { onMessage(message, ctx) {
+                  const { buffer } = new Uint8Array(500_000);
+                  ctx.briefcase = Array.from({ length: 200 }, (_, index) => new Uint8Array(buffer, index));
+                } }""");
+        cluster.client
+                .createMailbox(new MailboxSpec("http/expansion", Target.ANY, List.of(group), null))
+                .join();
+        String key = "?mailbox=http/expansion&name=reader";
+        callAsDevice("POST /v1/subscriptions" + key, "");
+        String repeated = "[]";
+        for (int index = 39; index >= 0; index--) {
+            repeated = "[" + repeated + ", {\"$ref\": " + (index + 1) + "}]";
+        }
+        cluster.client
+                .sendMessage("http/expansion", new EncodedValue(Slice.of(JsonValues.parseJson(repeated))))
+                .join();
+        cluster.client.waitUntilHandled(Selector.of("http/expansion")).join();
+        cluster.client
+                .sendMessage(
+                        "http/expansion",
+                        cluster.client.getBriefcase("http/expansion", "views").join())
+                .join();
+        cluster.client.sendMessage("http/expansion", 3).join();
+
+        Result page = callAsDevice("GET /v1/subscriptions/messages" + key, "");
+        assertThat(page.readField("/messages/0/body/$graph")).hasSize(41);
+        assertThat(page.readField("/messages/1/body/$unreadable").asText()).startsWith("references expand");
+        assertThat(page.readField("/messages/2/body").asInt()).isEqualTo(3);
+        assertError(
+                cluster.sendRequest(
+                        0,
+                        cluster.file.deriveToken(Role.OPERATOR),
+                        "GET /v1/briefcase?mailbox=http/expansion&group=views",
+                        ""),
+                413,
+                "LIMIT_EXCEEDED");
     }
 
     @Test
