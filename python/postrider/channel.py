@@ -16,6 +16,10 @@ _MIN_SILENCE_SECONDS = 0.2
 _MAX_SILENCE_SECONDS = 2e6
 # Only the first message that the mailbox lacks matters, and it is among the oldest.
 _MAX_SILENCE_COUNT = 4
+# The answer to a query while timers must wait for messages that have no sequence yet. The owner asks again.
+OPEN_SEQUENCE = (1 << 53) - 1
+_MAX_BLOCKED_SECONDS = 30
+_MAX_QUERY_INTERVAL_SECONDS = 1
 
 
 class Channel:
@@ -36,16 +40,20 @@ class Channel:
         self.max_run_length = BATCH_BYTES
         self._in_doubt_sequence = 0
         self._send_time = -math.inf
+        # The sender's blocked time at the last message, or when timers last finished waiting for it.
+        self._covered_blocked_seconds = math.inf
+        self._timer_wait_start_time = math.inf
         # The index of the message that ended each, the duration and the end.
         self._silences: list[tuple[int, float, float]] = []
 
-    def add_body(self, text: str, stall_time: float) -> None:
+    def add_body(self, text: str, stall_time: float, blocked_seconds: float) -> None:
         """`stall_time` is when the application last waited for the cluster, which is no silence of its own."""
         now = time.monotonic()
         if now - self._send_time >= _MIN_SILENCE_SECONDS and len(self._silences) < _MAX_SILENCE_COUNT:
             duration = min(now - max(self._send_time, stall_time), _MAX_SILENCE_SECONDS)
             self._silences.append((self.acknowledged_count + len(self.bodies), duration, now))
         self._send_time = now
+        self._covered_blocked_seconds = blocked_seconds
         self.bodies.append(text)
         self.buffered_bytes += len(text)
 
@@ -61,7 +69,22 @@ class Channel:
         members = f'"channel":"{self.handle}","firstSequence":{first_sequence},"silences":[{silences}]'
         return f'{{{members},"bodies":[{",".join(bodies)}]}}'
 
-    def get_sent_sequence(self) -> int:
+    def report_sequence(self, total_blocked_seconds: float) -> int:
+        """Returns the answer to a timer's query.
+
+        An application that was blocked by the cluster sends its next message that much later, so the answer stays open
+        for as long, or until that message.
+        """
+        now = time.monotonic()
+        blocked_seconds = min(_MAX_BLOCKED_SECONDS, total_blocked_seconds - self._covered_blocked_seconds)
+        has_sent = self._send_time >= self._timer_wait_start_time
+        if blocked_seconds > 0 and not (has_sent and now - self._send_time < _MAX_QUERY_INTERVAL_SECONDS):
+            self._timer_wait_start_time = now if has_sent else min(self._timer_wait_start_time, now)
+            if now - self._timer_wait_start_time < blocked_seconds:
+                return OPEN_SEQUENCE
+            is_exhausted = blocked_seconds == _MAX_BLOCKED_SECONDS
+            self._covered_blocked_seconds = math.inf if is_exhausted else total_blocked_seconds
+        self._timer_wait_start_time = math.inf
         return self.last_sequence + len(self.bodies)
 
     def is_opening(self) -> bool:

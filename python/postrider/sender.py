@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from .channel import BATCH_BYTES, Channel, Runs, SendQueue
+from .channel import BATCH_BYTES, OPEN_SEQUENCE, Channel, Runs, SendQueue
 from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
 from .reporter import SequenceReporter
@@ -16,7 +16,6 @@ from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
 _MIN_STALL_SECONDS = 0.1
-_MAX_SEQUENCE = (1 << 53) - 1
 
 
 class Sender:
@@ -39,6 +38,7 @@ class Sender:
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
         self._is_closed = False
         self._stall_time = -math.inf
+        self._blocked_seconds = 0.0
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
         register_close(self.close)
@@ -109,7 +109,7 @@ class Sender:
                 if not block:
                     return False
                 self._wait_until(channel, lambda: channel.buffered_bytes < _MAX_BUFFER_BYTES, time.monotonic())
-            channel.add_body(text, self._stall_time)
+            channel.add_body(text, self._stall_time, self._blocked_seconds)
             if not channel.is_scheduled:
                 self._schedule_channel(channel)
         return True
@@ -154,8 +154,10 @@ class Sender:
             wait_time = time.monotonic()
             self._progress.wait(min(remaining_seconds, _MIN_STALL_SECONDS))
             # A late wake-up follows a pause of this process, which is a silence.
-            if start_time + _MIN_STALL_SECONDS <= time.monotonic() < wait_time + 2 * _MIN_STALL_SECONDS:
-                self._stall_time = time.monotonic()
+            now = time.monotonic()
+            if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
+                self._blocked_seconds += now - max(self._stall_time, wait_time)
+                self._stall_time = now
 
     def _run_queue(self, queue: SendQueue) -> None:
         pool = self._pool
@@ -202,10 +204,12 @@ class Sender:
     def _get_sent_sequences(self, channel_ids: list[str]) -> list[int]:
         with self._lock:
             channels = list(map(self._channels_by_id.get, channel_ids))
-            # A query can overtake the response that names a new channel. The owner then waits and asks again.
+            # A query can overtake the response that names a new channel.
             is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
-            unknown_sequence = _MAX_SEQUENCE if is_opening else 0
-            return [channel.get_sent_sequence() if channel else unknown_sequence for channel in channels]
+            unknown_sequence = OPEN_SEQUENCE if is_opening else 0
+            return [
+                channel.report_sequence(self._blocked_seconds) if channel else unknown_sequence for channel in channels
+            ]
 
     def _post_items(self, pool: ConnectionPool, runs: Runs, post: Callable[[ConnectionPool, Runs], Any]) -> None:
         if not runs or self._is_closed:

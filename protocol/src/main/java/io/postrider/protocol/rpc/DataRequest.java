@@ -50,7 +50,10 @@ public sealed interface DataRequest extends Request {
     }
 
     /** For each channel of a query, the last sequence that the application has sent, or 0 if all are acknowledged. */
-    record SequenceAnswer(long queryId, List<Long> sequences) {}
+    record SequenceAnswer(long queryId, List<Long> sequences) {
+        /** Replaces a sequence while timers must wait for messages that have none yet. The owner asks again. */
+        public static final long OPEN = (1L << 53) - 1;
+    }
 
     /** The client will send nothing more. Answered with {@code Done}. */
     @Tag(31)

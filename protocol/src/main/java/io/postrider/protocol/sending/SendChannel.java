@@ -38,6 +38,13 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     private static final Backoff THROTTLE_BACKOFF = new Backoff(2, 32);
     private static final int NOT_QUEUED = -1;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    /** After this time, an application that seems blocked no longer delays the timers of its other mailboxes. */
+    private static final int MAX_BLOCKED_MS = 30_000;
+
+    /** An owner repeats an open query sooner, unless the mailbox has left it. */
+    private static final int MAX_QUERY_INTERVAL_MS = 1000;
 
     private final SendContext context;
     private final @Nullable SenderSession session;
@@ -69,6 +76,12 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     private long lastSendMs = Long.MIN_VALUE / 2;
     private @Nullable PendingSilence lastSilence;
+
+    /** The application's blocked time at the last message, or when timers last finished waiting for it. */
+    private long coveredBlockedMs = Long.MAX_VALUE;
+
+    /** When timers began to wait for further blocked time. */
+    private long timerWaitStartMs = NOT_WAITING;
 
     private boolean paused = true;
     private boolean opened;
@@ -162,7 +175,8 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         }
         lastSendMs = nowMs;
 
-        context.stalls.lastSendMs = nowMs;
+        context.stalls.recordSend(nowMs);
+        coveredBlockedMs = context.stalls.getBlockedMs();
         if (buffer.isEmpty()) {
             context.stalls.addWaitingChannel();
         }
@@ -188,7 +202,26 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         return !buffer.isEmpty() && pendingStep instanceof OperationCall call ? call.getMailboxId() : 0;
     }
 
-    long getLastSentSequence() {
+    /**
+     * Returns the answer to a timer's query. An application that was blocked by the cluster sends its next message that much
+     * later, so the answer stays open for as long, or until that message.
+     */
+    long reportSequence() {
+        long nowMs = context.loop.getMonotonicMs();
+        long blockedMs = Math.min(MAX_BLOCKED_MS, context.stalls.getBlockedMs() - coveredBlockedMs);
+        boolean hasSent = lastSendMs >= timerWaitStartMs;
+        if (blockedMs > 0 && !(hasSent && nowMs - lastSendMs < MAX_QUERY_INTERVAL_MS)) {
+            timerWaitStartMs = hasSent ? nowMs : Math.min(timerWaitStartMs, nowMs);
+            if (nowMs - timerWaitStartMs < blockedMs) {
+                return DataRequest.SequenceAnswer.OPEN;
+            }
+            coveredBlockedMs = blockedMs == MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
+        }
+        timerWaitStartMs = NOT_WAITING;
+        return getLastSentSequence();
+    }
+
+    private long getLastSentSequence() {
         return acknowledgedSequence + buffer.getMessageCount();
     }
 

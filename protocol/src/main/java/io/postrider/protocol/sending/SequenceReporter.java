@@ -127,7 +127,7 @@ public final class SequenceReporter {
         for (ChannelKey key : query.channels()) {
             SendChannel channel = channels.get(key);
             if (channel != null) {
-                sequences.add(channel.getLastSentSequence());
+                sequences.add(channel.reportSequence());
                 continue;
             }
             if (openingMailboxIds == null) {
@@ -135,8 +135,8 @@ public final class SequenceReporter {
                         .map(SendChannel::getOpeningMailboxId)
                         .collect(Collectors.toSet());
             }
-            // The query can overtake the response that names a new channel. The owner then waits and asks again.
-            sequences.add(openingMailboxIds.contains(key.mailboxId()) ? Long.MAX_VALUE : 0);
+            // The query can overtake the response that names a new channel.
+            sequences.add(openingMailboxIds.contains(key.mailboxId()) ? DataRequest.SequenceAnswer.OPEN : 0);
         }
         return new DataRequest.SequenceAnswer(query.id(), sequences);
     }

@@ -11,9 +11,6 @@ final class StallDetector {
     private static final int CHECK_INTERVAL_MS = 50;
     private static final int MIN_STALL_MS = 100;
 
-    /** The time of the last message on any channel. */
-    long lastSendMs;
-
     long lastStallMs = Long.MIN_VALUE / 2;
 
     private final EventLoop loop;
@@ -21,9 +18,31 @@ final class StallDetector {
     private int waitingChannelCount;
     private long lastCheckMs;
 
+    /** The time of the last message on any channel. */
+    private long lastSendMs;
+
+    private long endedStallsMs;
+    private long currentStallMs;
+
+    /** Whether the application has sent during a stall, since it last had no unacknowledged message. */
+    private boolean isAsynchronous;
+
     StallDetector(EventLoop loop) {
         this.loop = loop;
         check = CoalescedTask.createDelayed(loop, CHECK_INTERVAL_MS, this::checkChannels);
+    }
+
+    /** Returns the total time for which the application may have been blocked. It falls if a stall proves not to block it. */
+    long getBlockedMs() {
+        return endedStallsMs + currentStallMs;
+    }
+
+    void recordSend(long nowMs) {
+        lastSendMs = nowMs;
+        if (currentStallMs > 0) {
+            currentStallMs = 0;
+            isAsynchronous = true;
+        }
     }
 
     /** Counts a channel that has unacknowledged messages. */
@@ -34,7 +53,11 @@ final class StallDetector {
     }
 
     void removeWaitingChannel() {
-        waitingChannelCount--;
+        if (--waitingChannelCount == 0) {
+            endedStallsMs += currentStallMs;
+            currentStallMs = 0;
+            isAsynchronous = false;
+        }
     }
 
     private void checkChannels() {
@@ -44,6 +67,7 @@ final class StallDetector {
             // A late check follows a pause of this process, which is a silence.
             if (nowMs - lastSendMs >= MIN_STALL_MS && nowMs - lastCheckMs < CHECK_INTERVAL_MS + MIN_STALL_MS) {
                 lastStallMs = nowMs;
+                currentStallMs += isAsynchronous ? 0 : nowMs - (currentStallMs == 0 ? lastSendMs : lastCheckMs);
             }
         }
         lastCheckMs = nowMs;

@@ -35,7 +35,7 @@ class PythonClientTest {
         cluster.client
                 .attachGroup(Selector.of("python/watched"), PostriderClient.defineGroup("watchdog", watchdog))
                 .join();
-        assertThat(Programs.runProgram(createRunner("test_values", "test_cluster.ClusterTest"), ""))
+        assertThat(Programs.runProgram(createRunner("test_values", "test_channel", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }
 

@@ -54,6 +54,7 @@ class WatchdogPathTest {
     private boolean isSending = true;
     private boolean awaitsAcknowledgements;
     private int alarmCount;
+    private int timeoutMs = TIMEOUT_MS;
 
     WatchdogPathTest() {
         scenario.createMailbox("rig", scenario.getMachine(0), "watchdog");
@@ -371,6 +372,72 @@ class WatchdogPathTest {
         assertAlarmsOnlyAfterSilence(1);
     }
 
+    @Test
+    void deviceThatAwaitsAnotherShardRaisesNoAlarm() {
+        SimulatedNetwork.FrameFilter filter = startDeviceThatAwaitsAnotherShard();
+        scheduler.runFor(10_000);
+        cluster.getNetwork().removeFilter(filter);
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void deviceThatStaysBlockedRaisesAlarm() {
+        startDeviceThatAwaitsAnotherShard();
+        scheduler.runFor(32_000);
+
+        assertThat(alarmCount).isOne();
+    }
+
+    private SimulatedNetwork.FrameFilter startDeviceThatAwaitsAnotherShard() {
+        awaitsAcknowledgements = true;
+        int shardId = scenario.createMailbox("archive", scenario.getMachine(1)).shardId;
+        startDevice(List.of("rig", "archive"));
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
+                type != FrameType.REQUEST || RequestFrame.CODEC.decode(frame).shardId() != shardId;
+        cluster.getNetwork().addFilter(filter);
+        return filter;
+    }
+
+    /** The device sleeps after each acknowledgement, so its next message follows the end of the hold. */
+    @Test
+    void deviceThatSleepsAfterALateAcknowledgementRaisesNoAlarm() {
+        timeoutMs = 10_000;
+        SendStream stream = device.getStream("rig");
+        scenario.sendMessages(stream, 1);
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.RESPONSE
+                || !(ResponseFrame.CODEC.decode(frame).response() instanceof DataResponse.Appended);
+        cluster.getNetwork().addFilter(filter);
+        stream.sendMessage(20);
+        scheduler.runFor(3000);
+        cluster.getNetwork().removeFilter(filter);
+        scenario.waitUntilAnswered(stream);
+        scheduler.runFor(timeoutMs - 500);
+        scenario.sendMessages(stream, 1);
+
+        scheduler.runFor(timeoutMs - 100);
+        assertThat(alarmCount).isZero();
+        scheduler.runFor(400);
+        assertThat(alarmCount).isOne();
+    }
+
+    @Test
+    void silentDeviceRaisesAlarmWhileMovesOutpaceItsAnswers() {
+        startDevice(List.of("rig"));
+        isSending = false;
+        Map<DataRequest.SequenceAnswer, Long> firstTimesMs = new HashMap<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.PollQueries poll)
+                || poll.answers().isEmpty()
+                || scheduler.getNowMs() - firstTimesMs.computeIfAbsent(poll.answers().getFirst(), _ -> scheduler.getNowMs()) >= 2000);
+        for (int index = 1; index < 100 && alarmCount == 0; index++) {
+            scenario.moveMailbox("rig", scenario.getMachine(index % 3));
+            scheduler.runFor(255);
+        }
+
+        assertThat(alarmCount).isOne();
+    }
+
     enum Delay {
         FROZEN_DEVICE,
         RESTARTED_DEVICE,
@@ -483,7 +550,7 @@ class WatchdogPathTest {
             run.setDurationMs(durationsMs.getOrDefault(mailbox, 0L));
             scenario.history.emitMessage(run, mailbox.substring(mailbox.indexOf('/') + 1), 0);
         } else if (message != null) {
-            run.emitEffect(new Effect.SetTimer("silence " + message.sender(), TIMEOUT_MS, false));
+            run.emitEffect(new Effect.SetTimer("silence " + message.sender(), timeoutMs, false));
         } else if (run.getInvocation().handler() == Handler.TIMER) {
             run.emitEffect(new Effect.Log("silent"));
         }

@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.scheduling.LanePolicy;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
 import io.postrider.protocol.codec.Slice;
@@ -34,6 +35,7 @@ public final class OutgoingMove {
     /** A round that takes this long indicates a slow link, on which the remainder would lengthen the pause. */
     private static final long SLOW_ROUND_MS = 50;
 
+    private static final long MAX_TIMER_WAIT_MS = 15_000;
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
 
@@ -156,6 +158,8 @@ public final class OutgoingMove {
             roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
+        } else if (TimerDriver.hasStarvedTimer(mailbox) && leadership.getMonotonicMs() - startMs < MAX_TIMER_WAIT_MS) {
+            lastHandlerWaitMs = leadership.getMonotonicMs();
         } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
             hasAwaitedGap = true;
             streamWait.awaitGap(this::advance);

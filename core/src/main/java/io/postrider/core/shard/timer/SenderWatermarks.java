@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -102,7 +103,7 @@ final class SenderWatermarks extends WatermarkSource {
                     onComplete.run();
                 }
             } else {
-                if (intervalMs == TimerDriver.RETRY_DELAY_MS && !awaitsAnswer) {
+                if ((intervalMs == TimerDriver.RETRY_DELAY_MS || targetSequence >= DataRequest.SequenceAnswer.OPEN) && !awaitsAnswer) {
                     querySequence(false);
                 }
                 stalledMs = leadership.clock.isDelayed() ? 0 : stalledMs + intervalMs;

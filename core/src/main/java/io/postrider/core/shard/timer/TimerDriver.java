@@ -15,6 +15,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ public final class TimerDriver {
     /** Covers the senders that cannot be asked, because the mailbox has had no message from them yet. */
     private static final int MOVE_HOLD_MS = 250;
 
+
+    /** Exceeds a hold and the timeout of a client. */
+    private static final int STARVATION_MS = 10_000;
     /** Exceeds the longest retry delay of a refused sender. */
     private static final long REFUSAL_HOLD_MS = 2 * Backoff.DEFAULT.maxDelayMs();
 
@@ -216,6 +220,14 @@ public final class TimerDriver {
         TimerHold hold = getHold(mailbox);
         long limitMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
         return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
+    }
+
+    /** Returns whether a timer was long overdue at the last move. Each move ends the queries, so the next must wait for its tick. */
+    public static boolean hasStarvedTimer(Mailbox mailbox) {
+        TimerHold hold = mailbox.moveHold;
+        return hold != null
+                && Arrays.stream(mailbox.groups)
+                        .anyMatch(group -> findDueMs(group) < hold.nextReleaseMs() - mailbox.clockOffsetMs - STARVATION_MS);
     }
 
     /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock, or keeps refusing it. */
