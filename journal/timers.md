@@ -30,6 +30,14 @@ The rejected ones were not built.
 | Which timers such a message waits for | All that are overdue | Built first. Waiting timers stopped all senders with pauses; see the measurements. |
 | | None, but the message is stored and handled later | Rejected: it needs a second replicated queue, and outputs would wait as long. |
 | | Those that its sender set, in a mailbox whose messages reset timers | Chosen. During a hold, those of all senders count, so a fault of the cluster changes no verdict. |
+| A new channel | Its first message names the client | Built first. Under overload that message came 10 to 25 s after the channel had opened. |
+| | The request that opens it names the client | Chosen. A round also asks the channels that opened meanwhile. Before that request arrives, the owner would have to ask every client of the cluster. |
+| A device that waits for an acknowledgement | Lower the watermark by its blocked time until its next message | Rejected: every period of a repeating timer would be longer by that time. |
+| | The client leaves one query open for that time | Chosen. It needs no state in the owner. An earlier timer of the mailbox can use up that wait. |
+| Moves that outpace the answers | Move the open round with the mailbox | Rejected: the answer in flight would still be lost. |
+| | The next move waits for a timer that was 10 s overdue at the last | Chosen. The first move of an overloaded mailbox never waits. |
+| Periods that a frozen client has merged | Repeat all missed periods | Rejected: a device that waited for the cluster, or a second sender, looks silent between them. |
+| | Repeat those inside a silence that the only sender reports | Chosen |
 | The end of that silence | The age of a batch | Rejected: a frame can wait in a socket or be repeated, and then looks newer than it is. |
 | | The sender extrapolates the leader's clock from a response | Chosen. The bound can only be too early, which causes no false alarm. |
 
@@ -38,6 +46,13 @@ The rejected ones were not built.
 Take an outage from 0 to 10 s and a watchdog of 2 s. One device sends at 1 s, hangs, and sends at 4 s. Another is healthy: it sends at 1 s, waits 3 s for the
 acknowledgement or a reply, and sends at 4 s. Without the outage only the first alarms. With it, their messages and send times are equal.
 Event time would also expire the deadline of a request before the request had left.
+
+### Why a repeated reset may expire earlier than its run
+
+After a failover, a run whose only effects are timers counts from the acceptance of the mailbox's last message, and `TimerChecker` allows that.
+It changes no verdict. Without the failover the same run had set the timer at about that time, and the expiration still follows every message that was sent
+before it was due. A device that waited for the lost acknowledgement postpones it. Counting from the repeated run does change a verdict: it hides a silence,
+as `failoverThatRepeatsTheLastResetDoesNotHideASilence` shows. All other runs keep the strict bound.
 
 ## Measurements
 
@@ -74,6 +89,8 @@ A period above the commit age still costs one commit per expiration.
 - Each refused message restarts the round of queries, and the next tick passes only that message. With a timer per message and 20 senders per mailbox,
   a 2 s hold grew to a p99 of 10.4 s (shape 544372772 at 6,000 messages/s; 0.1 s without timers).
 - Slow flushes in the black-box check were blamed on CPU pressure. They waited for a killed client's timeout: their p99 was 1.5 to 7.8 s, and 0.15 s at a mailbox without timers.
+- False alarms under overload looked like clients that time out behind their own batches, but no client did. All six traced rigs had an open channel without a client.
+  With three nodes on one core and latencies of 15 to 97 s, 3 of 5 campaigns had false alarms before the change, and 0 of 4 after it.
 - Two successive timers of one sender seemed to show that timers are not watchdogs, but senders that take turns never have those.
 
 ## Limits
@@ -81,6 +98,6 @@ A period above the commit age still costs one commit per expiration.
 [The guarantees](../docs/guarantees.md#timers) list the conditions. The budget for meshes and the loss of a silence at a shared relay are matters of cost, and not undecidable.
 
 - The black-box check's `recover` fault gave Python devices false alarms 30 s after their due times. That was the limit for a client that answers but
-  does not deliver, which is now 10 minutes.
+  does not deliver, which is now 10 minutes. Three runs with that limit had none.
 - Timers wait for as long as senders are refused, and repeating ones are merged during each hold.
 - After an expiration fails, the others of its tick run one per task.

@@ -14,6 +14,8 @@ public final class LiveTimers {
     /** A repeating timer that is later than this starts a new period, so that the next expiration does not follow at once. */
     private static final int MAX_PHASE_ERROR_MS = 100;
 
+    private static final int MAX_CATCH_UP_PERIODS = 16;
+
     private static final int UNSORTED_CAPACITY = 4;
 
     /** The time of the last tick that was proposed for these timers. */
@@ -31,6 +33,10 @@ public final class LiveTimers {
     private final List<Entry> changedEntries = new ArrayList<>(1);
 
     private long expirationTimeMs;
+
+    // The silence in which repeating timers expire once per period, however late.
+    private long silenceStartMs;
+    private long silenceEndMs;
 
     private static final class Entry implements Comparable<Entry> {
         final String name;
@@ -141,12 +147,38 @@ public final class LiveTimers {
         Entry entry = beginChange(name);
         long lateMs = expirationTimeMs - entry.dueMs;
         long phaseMs = entry.repeatMs == 0 || lateMs > MAX_PHASE_ERROR_MS ? 0 : lateMs % entry.repeatMs;
-        updateEntry(
-                entry,
-                entry.repeatMs > 0,
-                expirationTimeMs - phaseMs + entry.repeatMs,
-                entry.repeatMs,
-                entry.senderMask);
+        long nextMs = findNextPeriodMs(entry, silenceStartMs, silenceEndMs);
+        if (nextMs >= silenceEndMs) {
+            nextMs = expirationTimeMs - phaseMs + entry.repeatMs;
+        }
+        updateEntry(entry, entry.repeatMs > 0, nextMs, entry.repeatMs, entry.senderMask);
+    }
+
+    /**
+     * Keeps the periods of repeating timers from being merged between {@code startMs} and {@code endMs}. Returns the earliest
+     * due time of a timer that needs a further tick for that, or {@link Long#MAX_VALUE}.
+     */
+    public long separatePeriods(long startMs, long endMs) {
+        long dueMs = Long.MAX_VALUE;
+        for (Entry entry : listNextEntries(endMs, Integer.MAX_VALUE)) {
+            if (entry.repeatMs > 0
+                    && proposedTickMs < endMs
+                    && (entry.dueMs < silenceEndMs || findNextPeriodMs(entry, startMs, endMs) < endMs)) {
+                dueMs = Math.min(dueMs, entry.dueMs);
+                silenceStartMs = startMs;
+                silenceEndMs = endMs;
+            }
+        }
+        return dueMs;
+    }
+
+    private static long findNextPeriodMs(Entry entry, long startMs, long endMs) {
+        return Math.max(Math.max(entry.dueMs, startMs), endMs - MAX_CATCH_UP_PERIODS * entry.repeatMs) + entry.repeatMs;
+    }
+
+    /** Returns whether an expiration can be followed by another of its timer at the same tick. */
+    public boolean isCatchingUp() {
+        return findDueMs(Long.MIN_VALUE) < silenceEndMs;
     }
 
     /** Returns whether a timer has yet to expire at the tick that the group has reached. */

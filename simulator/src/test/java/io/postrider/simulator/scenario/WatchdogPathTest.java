@@ -426,16 +426,57 @@ class WatchdogPathTest {
         startDevice(List.of("rig"));
         isSending = false;
         Map<DataRequest.SequenceAnswer, Long> firstTimesMs = new HashMap<>();
-        cluster.getNetwork().addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
-                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.PollQueries poll)
-                || poll.answers().isEmpty()
-                || scheduler.getNowMs() - firstTimesMs.computeIfAbsent(poll.answers().getFirst(), _ -> scheduler.getNowMs()) >= 2000);
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.PollQueries poll)
+                        || poll.answers().isEmpty()
+                        || scheduler.getNowMs()
+                                        - firstTimesMs.computeIfAbsent(
+                                                poll.answers().getFirst(), _ -> scheduler.getNowMs())
+                                >= 2000);
         for (int index = 1; index < 100 && alarmCount == 0; index++) {
             scenario.moveMailbox("rig", scenario.getMachine(index % 3));
             scheduler.runFor(255);
         }
 
         assertThat(alarmCount).isOne();
+    }
+
+    /** The watchdog alarms at the fourth successive expiration. The application resumes after its client. */
+    @ParameterizedTest
+    @CsvSource({"rig, 0", "rig, 50", "relay/rig, 0", "relay/rig, 50"})
+    void repeatingTimerReportsAFrozenClient(String mailbox, int resumeDelayMs) {
+        cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (!run.getInvocation().mailbox().equals("rig")) {
+                runHandler(run);
+            } else if (message != null && message.sequence() == 1) {
+                run.emitEffect(new Effect.SetTimer("check", TIMEOUT_MS, true));
+            } else if (countSuccessiveExpirations(run) == 4) {
+                run.emitEffect(new Effect.Log("silent"));
+                run.emitEffect(new Effect.CancelTimer("check"));
+            }
+        });
+        startDevice(List.of(mailbox));
+        isSending = false;
+
+        for (long periodCount : List.of(2L, 5L)) {
+            assertThat(alarmCount).isZero();
+            scenario.sendMessages(streams.getFirst(), 1);
+            device.client.process().pause();
+            scheduler.runFor(periodCount * TIMEOUT_MS);
+            device.client.process().resume();
+            scheduler.runFor(resumeDelayMs);
+            scenario.sendMessages(streams.getFirst(), 1);
+            scenario.waitUntilHandled("*");
+        }
+
+        assertThat(alarmCount).isOne();
+        scenario.finishAndCheck();
+    }
+
+    private static int countSuccessiveExpirations(Run run) {
+        return run.getInvocation().handler() == Handler.TIMER ? 1 + countSuccessiveExpirations(run.getParent()) : 0;
     }
 
     enum Delay {

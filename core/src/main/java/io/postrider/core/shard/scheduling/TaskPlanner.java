@@ -131,7 +131,9 @@ final class TaskPlanner {
                 group,
                 Handler.TIMER,
                 names.size(),
-                names.size() == limit || isCommitDue(group, group.executedOffset + 1));
+                names.size() == limit
+                        || group.getLiveTimers().isCatchingUp()
+                        || isCommitDue(group, group.executedOffset + 1));
         task.nowMs = tick.acceptedAtMs();
         task.timerNames = names;
         return task;

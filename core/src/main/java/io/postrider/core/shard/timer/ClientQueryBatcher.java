@@ -75,15 +75,23 @@ final class ClientQueryBatcher {
                     client.shardId(), new DataRequest.QueryClient(client.key(), channels), response -> {
                         if (!(response instanceof DataResponse.ClientSequences(List<Long> sequences))) {
                             call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
-                        } else if (client.isGateway() && !sequences.isEmpty()) {
-                            // A gateway that was paused answers before it has read the requests that waited for it.
-                            long elapsedMs = leadership.clock.getNowMs() - startMs;
-                            call = leadership.schedule(
-                                    ShardClock.computeHoldMs(elapsedMs, elapsedMs), () -> finishRequest(sequences));
                         } else {
-                            finishRequest(sequences);
+                            onAnswer(sequences);
                         }
                     });
+        }
+
+        /** A client that was paused answers before its application sends, and a gateway before it has read its waiting requests. */
+        private void onAnswer(List<Long> sequences) {
+            long elapsedMs = leadership.clock.getNowMs() - startMs;
+            if (sequences.isEmpty() || (!client.isGateway() && elapsedMs < DataRequest.EndedSilence.MIN_DURATION_MS)) {
+                finishRequest(sequences);
+            } else {
+                long delayMs = client.isGateway()
+                        ? ShardClock.computeHoldMs(elapsedMs, elapsedMs)
+                        : ShardClock.TOLERATED_DELAY_MS;
+                call = leadership.schedule(delayMs, () -> finishRequest(sequences));
+            }
         }
 
         private void finishRequest(List<Long> sequences) {

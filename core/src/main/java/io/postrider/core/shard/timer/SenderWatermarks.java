@@ -103,7 +103,8 @@ final class SenderWatermarks extends WatermarkSource {
                     onComplete.run();
                 }
             } else {
-                if ((intervalMs == TimerDriver.RETRY_DELAY_MS || targetSequence >= DataRequest.SequenceAnswer.OPEN) && !awaitsAnswer) {
+                if ((intervalMs == TimerDriver.RETRY_DELAY_MS || targetSequence >= DataRequest.SequenceAnswer.OPEN)
+                        && !awaitsAnswer) {
                     querySequence(false);
                 }
                 stalledMs = leadership.clock.isDelayed() ? 0 : stalledMs + intervalMs;

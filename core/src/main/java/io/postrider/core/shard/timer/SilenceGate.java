@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class SilenceGate {
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
     private final Leadership leadership;
+    private final Predicate<Mailbox> awaitsSenders;
     private final Consumer<Mailbox> onDeferral;
     private final Prefetcher prefetcher = new Prefetcher();
     private final Long2ObjectOpenHashMap<Deferral> deferrals = new Long2ObjectOpenHashMap<>();
@@ -44,7 +46,8 @@ public final class SilenceGate {
     private record Deferral(long startMs, Int2ObjectOpenHashMap<Silence> silences) {}
 
     /** {@code onDeferral} gets a mailbox whose timers must no longer wait for a channel. */
-    SilenceGate(Leadership leadership, Consumer<Mailbox> onDeferral) {
+    SilenceGate(Leadership leadership, Predicate<Mailbox> awaitsSenders, Consumer<Mailbox> onDeferral) {
+        this.awaitsSenders = awaitsSenders;
         this.leadership = leadership;
         this.onDeferral = onDeferral;
     }
@@ -129,10 +132,7 @@ public final class SilenceGate {
                 || mailbox.getPredictedSequence() + 1 != silence.sequence()) {
             return true;
         }
-        if (mailbox.shortestTimeoutMs != 0
-                && mailbox.timerUsage != TimerUsage.INDEPENDENT
-                && silence.durationMs() >= Math.min(mailbox.shortestTimeoutMs, Integer.MAX_VALUE)
-                && tryDeferMessage(mailbox, channelId, silence)) {
+        if (tryDeferMessage(mailbox, channelId, silence)) {
             return false;
         }
         if (mailbox.outbox == null) {
@@ -151,16 +151,26 @@ public final class SilenceGate {
     }
 
     private boolean tryDeferMessage(Mailbox mailbox, int channelId, Silence silence) {
-        long nowMs = leadership.clock.getNowMs();
-        if (Arrays.stream(mailbox.groups).allMatch(group -> TimerDriver.findDueMs(group) >= nowMs)) {
-            deferrals.remove(mailbox.id);
-            return false;
-        }
-        long dueMs = findWatchdogDueMs(mailbox, silence, nowMs - ShardClock.TOLERATED_DELAY_MS);
-        if (dueMs == Long.MAX_VALUE) {
-            return false;
-        }
         Deferral deferral = deferrals.get(mailbox.id);
+        boolean mayReset = mailbox.shortestTimeoutMs != 0
+                && mailbox.timerUsage != TimerUsage.INDEPENDENT
+                && silence.durationMs() >= Math.min(mailbox.shortestTimeoutMs, Integer.MAX_VALUE);
+        boolean isAwaited = deferral != null || awaitsSenders.test(mailbox);
+        if (!mayReset && !isAwaited) {
+            return false;
+        }
+        long nowMs = leadership.clock.getNowMs();
+        long overdueMs = nowMs - ShardClock.TOLERATED_DELAY_MS;
+        long dueMs = Math.min(
+                mayReset ? findWatchdogDueMs(mailbox, silence, overdueMs) : Long.MAX_VALUE,
+                isAwaited ? separatePeriods(mailbox, silence, nowMs) : Long.MAX_VALUE);
+        if (dueMs == Long.MAX_VALUE) {
+            if (deferral != null
+                    && Arrays.stream(mailbox.groups).allMatch(group -> TimerDriver.findDueMs(group) >= nowMs)) {
+                deferrals.remove(mailbox.id);
+            }
+            return false;
+        }
         if (deferral == null || dueMs > deferral.startMs()) {
             deferral = new Deferral(nowMs, new Int2ObjectOpenHashMap<>(1));
             deferrals.put(mailbox.id, deferral);
@@ -175,6 +185,28 @@ public final class SilenceGate {
             }
         }
         return true;
+    }
+
+    /**
+     * Lets repeating timers expire for each period of a silence in which they waited for the silent client. Returns the earliest
+     * due time that the message must follow, or {@link Long#MAX_VALUE}. Another sender would seem silent between those expirations.
+     */
+    private static long separatePeriods(Mailbox mailbox, Silence silence, long nowMs) {
+        if (mailbox.channels.asList().stream()
+                        .filter(channel -> !channel.closed)
+                        .limit(2)
+                        .count()
+                > 1) {
+            return Long.MAX_VALUE;
+        }
+        long endMs = Math.min(silence.endMs(), nowMs) + mailbox.clockOffsetMs;
+        long dueMs = Long.MAX_VALUE;
+        for (Group group : mailbox.groups) {
+            if (group.hasLiveTimers() && group.error == null) {
+                dueMs = Math.min(dueMs, group.getLiveTimers().separatePeriods(endMs - silence.durationMs(), endMs));
+            }
+        }
+        return dueMs == Long.MAX_VALUE ? dueMs : dueMs - mailbox.clockOffsetMs;
     }
 
     /**

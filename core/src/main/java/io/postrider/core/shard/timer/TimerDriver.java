@@ -45,7 +45,6 @@ public final class TimerDriver {
     /** Covers the senders that cannot be asked, because the mailbox has had no message from them yet. */
     private static final int MOVE_HOLD_MS = 250;
 
-
     /** Exceeds a hold and the timeout of a client. */
     private static final int STARVATION_MS = 10_000;
     /** Exceeds the longest retry delay of a refused sender. */
@@ -74,10 +73,14 @@ public final class TimerDriver {
         clock = leadership.clock;
         termStartMs = clock.getNowMs();
         clients = new ClientQueryServer(leadership);
-        gate = new SilenceGate(leadership, this::restartRounds);
+        gate = new SilenceGate(leadership, this::hasOpenRound, this::restartRounds);
         senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged);
         upstream = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, true);
         hubs = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, false);
+    }
+
+    private boolean hasOpenRound(Mailbox mailbox) {
+        return senders.hasOpenRound(mailbox) || upstream.hasOpenRound(mailbox);
     }
 
     private void restartRounds(Mailbox mailbox) {
@@ -227,7 +230,8 @@ public final class TimerDriver {
         TimerHold hold = mailbox.moveHold;
         return hold != null
                 && Arrays.stream(mailbox.groups)
-                        .anyMatch(group -> findDueMs(group) < hold.nextReleaseMs() - mailbox.clockOffsetMs - STARVATION_MS);
+                        .anyMatch(group ->
+                                findDueMs(group) < hold.nextReleaseMs() - mailbox.clockOffsetMs - STARVATION_MS);
     }
 
     /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock, or keeps refusing it. */

@@ -53,6 +53,10 @@ abstract class WatermarkSource {
         return watermarksMs.get(mailbox.id);
     }
 
+    final boolean hasOpenRound(Mailbox mailbox) {
+        return openRounds.containsKey(mailbox.id);
+    }
+
     /** Ends the open round without calling the listener. */
     final void cancelRound(Mailbox mailbox) {
         Round round = openRounds.remove(mailbox.id);
