@@ -67,6 +67,9 @@ public final class WorkBatch {
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
         public boolean mustCommit;
 
+        /** Whether the scheduler uses the result only if the previous task, of the same group in another slot, has failed. */
+        public boolean isSpeculative;
+
         /** Set by the worker: the time of the watchdog's ticks that fell into this task. */
         public int sampledTimeMs;
     }

@@ -106,6 +106,11 @@ public abstract class GroupExecution {
         timerWakeMs = Long.MAX_VALUE;
     }
 
+    /** Returns the number of failed attempts at the next event, including one that is not in the log. */
+    public int countFailedAttempts() {
+        return proposedFailureCount + (failedOffset == executedOffset ? 1 : 0);
+    }
+
     public int getLiveTimerCount() {
         return liveTimers == null ? 0 : liveTimers.getCount();
     }

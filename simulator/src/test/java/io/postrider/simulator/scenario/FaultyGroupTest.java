@@ -1,5 +1,8 @@
 package io.postrider.simulator.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -84,6 +87,29 @@ class FaultyGroupTest {
         assertThat(rig.state.getDeadLetters()).isEmpty();
         assertThat(rig.state.findGroup("strict").error != null).isEqualTo(commitsBeforeRepair);
         assertThat(rig.getGroup("strict").countRuns(Handler.MESSAGE)).isEqualTo(commitsBeforeRepair ? 1 : 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void messageIsSkippedOnlyAfterThreeFailures(int failureCount) {
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("rig"),
+                HandlerRuntime.defineGroup(
+                        "strict", "version 1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER)));
+        Map<Long, Integer> attemptCounts = new HashMap<>();
+        setMessageHandler("strict", run -> {
+            long sequence = run.getInvocation().message().sequence();
+            if (sequence % 10 == 0 && attemptCounts.merge(sequence, 1, Integer::sum) <= failureCount) {
+                run.throwError("invalid reading");
+            }
+        });
+
+        scenario.sendMessages(stream, 100);
+
+        scenario.finishAndCheck();
+        int skippedCount = failureCount == 3 ? 10 : 0;
+        assertThat(rig.state.getDeadLetters()).hasSize(skippedCount);
+        assertThat(rig.getGroup("strict").countRuns(Handler.MESSAGE)).isEqualTo(100 - skippedCount);
     }
 
     @Test

@@ -36,9 +36,6 @@ public final class HandlerScheduler {
     private static final int MAX_LAG_MESSAGES = 128 << 10;
     private static final int SMOOTHING_COUNT = 8;
 
-    /** The messages after the next failing one would be copied to the worker in vain. */
-    private static final int RUN_LIMIT_AFTER_SKIP = 256;
-
     public final TimerDriver timers;
 
     private final Leadership leadership;
@@ -208,6 +205,7 @@ public final class HandlerScheduler {
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         long nowMs = leadership.clock.getNowMs();
         int resultIndex = 0;
+        boolean followsFailure = false;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
             if (taskIndex % Prefetcher.BATCH_SIZE == 0) {
                 prefetcher.prefetchForResults(lane.taskGroups, batch, taskIndex);
@@ -216,12 +214,31 @@ public final class HandlerScheduler {
                     && batch.results.get(resultIndex).taskIndex() == taskIndex;
             TaskResult result = hasResult ? batch.results.get(resultIndex++) : null;
             Group group = lane.taskGroups.get(taskIndex);
-            if (group.runningLaneIndex == lane.index) {
+            WorkBatch.Task task = batch.getTask(taskIndex);
+            boolean isCurrent = task.isSpeculative
+                    ? tryAdoptTask(lane, group, task, followsFailure)
+                    : group.runningLaneIndex == lane.index;
+            if (isCurrent) {
                 group.runningLaneIndex = Group.NONE;
-                completeTask(lane, group, batch.getTask(taskIndex), result, nowMs);
+                completeTask(lane, group, task, result, nowMs);
             }
+            followsFailure = isCurrent && result instanceof TaskResult.Failed;
         }
         dispatch.request();
+    }
+
+    /** Gives the slot of a speculative task to its group, if that task is the one that the group needs next. */
+    private static boolean tryAdoptTask(Lane lane, Group group, WorkBatch.Task task, boolean followsFailure) {
+        boolean isNext = followsFailure
+                && group.laneIndex == lane.index
+                && !group.awaitsHeapSpace
+                && task.firstOffset == group.mailbox.readerOffsets.toReaderOffset(group.executedOffset);
+        if (isNext) {
+            group.slot = task.slot;
+        } else {
+            lane.releaseSlot(task.slot);
+        }
+        return isNext;
     }
 
     private void completeTask(Lane lane, Group group, WorkBatch.Task task, @Nullable TaskResult result, long nowMs) {
@@ -373,14 +390,14 @@ public final class HandlerScheduler {
     }
 
     private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed, boolean isCommitFailure) {
-        int attemptCount = ++group.proposedFailureCount + (group.failedOffset == group.executedOffset ? 1 : 0);
-        if (attemptCount >= Group.MAX_ATTEMPTS
+        group.proposedFailureCount++;
+        if (group.countFailedAttempts() >= Group.MAX_ATTEMPTS
                 && handler == Handler.MESSAGE
                 && group.skipsFailingEvents()
                 && !isCommitFailure) {
             leadership.propose(new Command.SkipMessage(allocateRunId(group), failed.message(), failed.stack()));
             group.proposedOffset++;
-            group.runLimit = Math.min(LanePolicy.getRunLimit(group), RUN_LIMIT_AFTER_SKIP);
+            group.runLimit = Math.min(LanePolicy.getRunLimit(group), LanePolicy.RUN_LIMIT_AFTER_SKIP);
             group.proposedFailureCount = 0;
         } else {
             leadership.propose(new Command.FailRun(

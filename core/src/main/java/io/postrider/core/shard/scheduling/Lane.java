@@ -121,17 +121,27 @@ final class Lane {
 
     void load(Group group, GroupDefinition definition) {
         unload(group);
+        group.slot = loadSlot(group, definition);
+    }
+
+    /** Returns a new slot with the group's proposed briefcase. */
+    int loadSlot(Group group, GroupDefinition definition) {
         loadedBytes += group.briefcase == null ? 0 : group.briefcase.getByteCount();
-        group.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
-        batch.loads.add(new WorkBatch.Load(group.slot, group.mailbox.name, definition, group.readProposedBriefcase()));
+        int slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
+        batch.loads.add(new WorkBatch.Load(slot, group.mailbox.name, definition, group.readProposedBriefcase()));
+        return slot;
     }
 
     void unload(Group group) {
         if (group.slot != Group.NONE) {
-            pendingUnloads.add(group.slot);
-            freeSlots.add(group.slot);
+            releaseSlot(group.slot);
             group.slot = Group.NONE;
         }
+    }
+
+    void releaseSlot(int slot) {
+        pendingUnloads.add(slot);
+        freeSlots.add(slot);
     }
 
     int getQueuedCount() {
@@ -234,7 +244,9 @@ final class Lane {
             WorkBatch.Task task = planner.planTask(group);
             if (task != null) {
                 group.runningLaneIndex = index;
-                taskGroups.add(group);
+                while (taskGroups.size() < batch.getTaskCount()) {
+                    taskGroups.add(group);
+                }
                 runCount += task.runCount;
             }
         }

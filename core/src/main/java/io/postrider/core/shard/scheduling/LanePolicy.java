@@ -13,6 +13,10 @@ public final class LanePolicy {
     static final int SUSPECT_LANE = 2;
     static final int LANE_COUNT = 6;
 
+
+    /** The messages after the next failing one would be copied to the worker in vain. */
+    static final int RUN_LIMIT_AFTER_SKIP = 256;
+
     private static final int SLOW_LANE = 1;
     private static final int FIRST_LONG_RUN_LANE = 3;
     private static final int FAULT_LANE = 5;

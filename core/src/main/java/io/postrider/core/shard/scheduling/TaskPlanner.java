@@ -1,5 +1,6 @@
 package io.postrider.core.shard.scheduling;
 
+import java.util.Objects;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Event;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Determines the next task of a group and adds it to its lane's batch. */
 final class TaskPlanner {
     private static final int MAX_TASK_BYTES = 1 << 20;
+    private static final int MAX_SPECULATIVE_BRIEFCASE_BYTES = 64 << 10;
     private static final long MAX_UNCOMMITTED_BYTES = 256 << 10;
 
     private final Lane lane;
@@ -152,7 +154,39 @@ final class TaskPlanner {
         int runCount = (int) Math.min(limit, copiedCount);
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, isCommitDue(group, offset + runCount));
         task.recordPosition = copiedPosition;
+        if (group.proposedFailureCount > 0 || group.failedOffset == offset) {
+            addSpeculativeTasks(group, task, endOffset);
+        }
         return task;
+    }
+
+    /** A message that has failed will probably be skipped, so its other attempts and the next messages join this batch. */
+    private void addSpeculativeTasks(Group group, WorkBatch.Task attempt, long endOffset) {
+        if (!group.skipsFailingEvents()
+                || lane.index != LanePolicy.SHARED_LANE
+                || group.hasUncommittedRuns()
+                || !group.isLoadable()
+                || Objects.requireNonNull(group.briefcase).getByteCount() > MAX_SPECULATIVE_BRIEFCASE_BYTES) {
+            return;
+        }
+        for (int count = group.countFailedAttempts() + 1; count < Group.MAX_ATTEMPTS; count++) {
+            addSpeculativeTask(group, attempt.firstOffset, attempt.recordPosition, 1);
+        }
+        long nextOffset = group.executedOffset + 1;
+        int limit = Math.min(LanePolicy.getRunLimit(group), LanePolicy.RUN_LIMIT_AFTER_SKIP);
+        copyMessages(group.mailbox, nextOffset, (int) Math.min(endOffset - nextOffset, limit));
+        if (copiedCount > 0) {
+            addSpeculativeTask(group, attempt.firstOffset + 1, copiedPosition, copiedCount);
+        }
+        copiedMailbox = null;
+    }
+
+    private void addSpeculativeTask(Group group, long firstOffset, int recordPosition, int runCount) {
+        WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, true);
+        task.isSpeculative = true;
+        task.slot = lane.loadSlot(group, group.definition);
+        task.firstOffset = firstOffset;
+        task.recordPosition = recordPosition;
     }
 
     private WorkBatch.Task addReplayTask(Group group) {
