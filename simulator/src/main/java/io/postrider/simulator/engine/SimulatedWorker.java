@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWorker implements HandlerWorker {
     private static final long TIME_SLICE_MS = 20;
 
+    /** No real worker starts a task later than this in a batch. */
+    private static final long MAX_BATCH_MS = 300;
+
     private final SimulatedEngine engine;
     private final HandlerRuntime runtime;
     private final Scheduler scheduler;
@@ -95,7 +98,7 @@ final class SimulatedWorker implements HandlerWorker {
             if (slot != null && scheduler.drawChance(runtime.faults.preemption())) {
                 batch.slowCodeHashes.add(slot.load.definition().codeHash());
             }
-            timeSliceUsed = timeSliceUsed || scheduler.drawChance(runtime.faults.deferral());
+            timeSliceUsed = timeSliceUsed || batchDurationMs > MAX_BATCH_MS || scheduler.drawChance(runtime.faults.deferral());
         }
     }
 
