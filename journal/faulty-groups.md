@@ -16,7 +16,16 @@ One mailbox, 50,000 messages of which 1% fail, three nodes on six cores of a loa
 | No wait for the log | 44,200-69,000 | Not measured |
 | Also: the first failure counts as an attempt, and the next task has at most 256 messages | 28,300 (beside 8,400 for 0.4.0) | 96,300-98,000 |
 
-A dead letter still takes four batches, so the rate falls when other groups make batches long.
+A dead letter then took four batches: the failure, the earlier runs again, and two attempts. A profile of a cold node was flat, so
+only fewer round trips could help. The second attempt now shares its batch with the third and with the following messages, each in a
+slot of its own. The scheduler uses such a result only if the task before it failed as predicted, so no engine changed.
+
+| Three cold runs each, alternately, at a load of 35 on 20 cores | Four batches | Two batches |
+|---|---|---|
+| Messages/s | 21,000, 34,000, 46,000 | 39,000, 60,000, 62,000 |
+| CPU time of the worker's thread, ms | 402-651 | 242-440 |
+
+Groups outside the shared lane, or with a briefcase above 64 KiB, still take four.
 
 ## Their space
 

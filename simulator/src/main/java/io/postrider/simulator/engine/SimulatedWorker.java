@@ -98,7 +98,8 @@ final class SimulatedWorker implements HandlerWorker {
             if (slot != null && scheduler.drawChance(runtime.faults.preemption())) {
                 batch.slowCodeHashes.add(slot.load.definition().codeHash());
             }
-            timeSliceUsed = timeSliceUsed || batchDurationMs > MAX_BATCH_MS || scheduler.drawChance(runtime.faults.deferral());
+            timeSliceUsed =
+                    timeSliceUsed || batchDurationMs > MAX_BATCH_MS || scheduler.drawChance(runtime.faults.deferral());
         }
     }
 

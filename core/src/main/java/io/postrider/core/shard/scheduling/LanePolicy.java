@@ -13,7 +13,6 @@ public final class LanePolicy {
     static final int SUSPECT_LANE = 2;
     static final int LANE_COUNT = 6;
 
-
     /** The messages after the next failing one would be copied to the worker in vain. */
     static final int RUN_LIMIT_AFTER_SKIP = 256;
 

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.scheduling;
 
-import java.util.Objects;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Event;
@@ -16,6 +15,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Determines the next task of a group and adds it to its lane's batch. */
