@@ -16,6 +16,11 @@ Built-in objects and `ctx` are stored as constants, because no scan can exclude 
 | Checking all code after each run | It costs the size of the briefcase per message. |
 | Analyzing the syntax tree | A cold leader would have to load the parser before its first run. |
 
+`EscapeAnalysisTest` generates handlers that store such a value among misleading literals and comments. The first scanner, which masked
+literals with one regular expression, missed 112 of 400: it took a regular expression after `)` for a division, and did not know named
+function expressions, second arguments of `reduce` and `map`, or methods named `catch`. A tokenizer and those rules miss none of 3,000,
+and classify the 212 handlers in this repository as before. No lexical rule sees `Object.assign(number, {})`; what is missed is left to the commit.
+
 ## Limits and Java values
 
 The depth of a JavaScript briefcase has no limit any more. It depended on the order in which commits met shared objects: a doubly linked list

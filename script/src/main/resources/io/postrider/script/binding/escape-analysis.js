@@ -1,11 +1,8 @@
 // Finds the code that could leave a value in a briefcase that cannot be stored. Such a run must fail even if no commit
 // follows it, so the briefcases of this code are encoded after each run. The analysis is lexical, because a cold node cannot
 // wait for a parser, and reports whatever it does not recognize as harmless. See journal/unstorable-values.md.
+import { tokenize } from './tokenizer.js';
 
-/** A comment, a string, a template, or a regular expression. */
-const LITERAL =
-  /\/\/.*|\/\*[\s\S]*?\*\/|(['"`])(?:\\[\s\S]|(?!\1)[^\\])*\1|(?=\/)(?<=(?:[(,=:[!&|?{};>]|\breturn)\s*)\/(?:\\.|\[(?:\\.|[^\]\\\n])*\]|[^/\\[\n])+\/\w*/g;
-const TOKEN = /[\w$]+|=>|\.\.\.|\S/g;
 const NAME = /^[\w$]/;
 /** StateTracker.java inserts these calls, which run only while a bundle loads. */
 const STATE_TRACKING = /__pr\.isLoading&&__pr\.track\(.*?\}\)/g;
@@ -27,6 +24,10 @@ const BLOCK_KEYWORDS = splitNames('if for while switch catch');
 const CONSUMERS =
   splitNames(`map flatMap filter reduce reduceRight forEach sort toSorted some every find findIndex findLast
 findLastIndex from fromEntries groupBy match matchAll replace replaceAll search split Map Set`);
+/** The others can return a second argument, or pass it as `this`. */
+const BINARY_CONSUMERS = splitNames('from groupBy replace replaceAll');
+const INDIRECT_CALLS = splitNames('call apply');
+const BLOCK_PREDECESSORS = splitNames(') => ; { } else do try catch finally');
 
 /** The tokens of one function or class. */
 class FunctionText {
@@ -37,7 +38,7 @@ class FunctionText {
   constructor(source, consumers) {
     this.consumers = consumers;
     /** @type {string[]} */
-    this.tokens = maskLiterals(source.replace(STATE_TRACKING, '')).replaceAll('?.', '.').match(TOKEN) ?? [];
+    this.tokens = tokenize(source.replace(STATE_TRACKING, ''));
     const stack = [-1];
     this.tokens.forEach((token, index) => {
       this.openings.push(stack.at(-1) ?? -1);
@@ -56,21 +57,32 @@ class FunctionText {
     if (UNSTORABLE_SOURCES.has(token)) return index > 0;
     if (HELPER_TYPES.has(token)) return tokens[openings.lastIndexOf(index + 1) + 1] !== '.' && !this.isConsumed(index);
     if (WRAPPER_TYPES.has(token)) return previous === 'new';
+    if (token === 'new') return next === '(';
+    const isCalledIndirectly = next === '.' && INDIRECT_CALLS.has(tokens[index + 2]);
     if (token === 'Object')
       return (
-        next === '(' || (tokens[index + 2] === 'create' && tokens.slice(index + 4, index + 6).join('') !== 'null)')
+        next === '(' ||
+        isCalledIndirectly ||
+        ('(,'.includes(previous) && next !== '.') ||
+        (tokens[index + 2] === 'create' && tokens.slice(index + 4, index + 6).join('') !== 'null)')
       );
     if (token === ']') return next === '(' && tokens[openings[index] - 1] !== 'this';
     if (ITERATOR_METHODS.has(token)) {
-      const isCall = previous === '.' && next === '(' && tokens[index - 2] !== 'Object';
-      return isCall && tokens[index + 4] !== 'next' && !this.isConsumed(this.findOperandStart(index));
+      if (previous !== '.' || tokens[index - 2] === 'Object') return false;
+      return (
+        isCalledIndirectly ||
+        (next === '(' && tokens[index + 4] !== 'next' && !this.isConsumed(this.findOperandStart(index)))
+      );
     }
     const start = this.findFunctionStart(index);
     const isOwnMethod =
       tokens[0] === 'class' && token === '{' && tokens[start] !== 'function' && openings[openings[index]] < 0;
-    return (
-      start >= 0 && index !== this.bodyIndex && !isOwnMethod && !this.isConsumed(start) && !this.isOnlyCalled(start)
-    );
+    if (start < 0 || index === this.bodyIndex || isOwnMethod) return false;
+    const hasOwnName = tokens[start] === 'function' && tokens[start + 1] !== '(';
+    if (hasOwnName && !this.isOnlyCalled(start + 1)) return true;
+    if (hasOwnName && '{};'.includes(tokens[start - 1])) return false;
+    const isLocalConstant = tokens[start - 3] === 'const' && NAME.test(tokens[start - 2]);
+    return !this.isConsumed(start) && !(isLocalConstant && this.isOnlyCalled(start - 2));
   }
 
   /** Returns the first token of the function whose body starts at `index`, or -1. @param {number} index */
@@ -79,8 +91,16 @@ class FunctionText {
     const hasParentheses = tokens[index - 1] === ')';
     const start = hasParentheses ? this.openings[index - 1] : index - 1;
     if (tokens[index] === '=>') return start;
-    if (tokens[index] !== '{' || !hasParentheses || BLOCK_KEYWORDS.has(tokens[start - 1])) return -1;
+    if (tokens[index] !== '{' || !hasParentheses || this.isBlockKeyword(start - 1)) return -1;
     return tokens[start - 2] === 'function' ? start - 2 : start - 1;
+  }
+
+  /** Returns false for a method with the name of a keyword. @param {number} index */
+  isBlockKeyword(index) {
+    const { tokens, openings } = this;
+    if (!BLOCK_KEYWORDS.has(tokens[index]) || index === 0 || /^(,|get|set|\*)$/.test(tokens[index - 1])) return false;
+    if (tokens[index - 1] !== '{' || BLOCK_PREDECESSORS.has(tokens[index - 2])) return true;
+    return tokens[index - 2] === ':' && tokens[openings[openings[index - 1] - 1] - 1] === 'switch';
   }
 
   /** Returns the first token of the chain of properties and calls that ends at `index`. @param {number} index @returns {number} */
@@ -99,35 +119,21 @@ class FunctionText {
     const previous = tokens[tokens[start - 1] === 'new' ? start - 2 : start - 1];
     if (previous === 'of' || previous === '...') return true;
     const [prefix, callee, bracket] = tokens.slice(Math.max(0, openings[start] - 2), openings[start] + 1);
-    return (
-      '(,'.includes(previous) && bracket === '(' && (prefix === '.' || prefix === 'new') && this.consumers.has(callee)
-    );
+    if (!'(,'.includes(previous) || bracket !== '(' || (prefix !== '.' && prefix !== 'new')) return false;
+    let argumentIndex = 0;
+    for (let index = openings[start]; index < start; index++)
+      if (tokens[index] === ',' && openings[index] === openings[start]) argumentIndex++;
+    return this.consumers.has(callee) && argumentIndex <= (BINARY_CONSUMERS.has(callee) ? 1 : 0);
   }
 
-  /** Returns whether the function at `start` has a local name that is only called or consumed. @param {number} start */
-  isOnlyCalled(start) {
+  /** Returns whether the name that is declared at `nameIndex` is only called or consumed. @param {number} nameIndex */
+  isOnlyCalled(nameIndex) {
     const { tokens } = this;
-    const isDeclaration = tokens[start] === 'function' && '{};'.includes(tokens[start - 1]);
-    const nameIndex = isDeclaration ? start + 1 : start - 2;
-    const name = tokens[nameIndex];
-    return (
-      (isDeclaration || (tokens[start - 3] === 'const' && NAME.test(name))) &&
-      tokens.every(
-        (token, index) => token !== name || index === nameIndex || tokens[index + 1] === '(' || this.isConsumed(index),
-      )
+    return tokens.every(
+      (token, index) =>
+        token !== tokens[nameIndex] || index === nameIndex || tokens[index + 1] === '(' || this.isConsumed(index),
     );
   }
-}
-
-/** @type {(source: string) => string} Keeps the expressions of a template, and a backtick if it has a tag or is nested. */
-function maskLiterals(source) {
-  return source.replace(LITERAL, (literal, quote, offset) => {
-    if (quote === undefined) return '/*'.includes(literal[1]) ? ' ' : ' RegExp()';
-    if (quote !== '`') return ' 0';
-    const expressions = literal.match(/\$\{[^{}]*\}/g) ?? [];
-    const isPlain = expressions.length === literal.split('${').length - 1 && !/[\w$)\]]/.test(source[offset - 1]);
-    return isPlain ? ` 0${maskLiterals(expressions.join(''))}` : ' `';
-  });
 }
 
 /** @type {(source: string, constants: Iterable<unknown>) => boolean} `constants` has all functions that a run can call. */
