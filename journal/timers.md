@@ -91,6 +91,8 @@ A period above the commit age still costs one commit per expiration.
 - Slow flushes in the black-box check were blamed on CPU pressure. They waited for a killed client's timeout: their p99 was 1.5 to 7.8 s, and 0.15 s at a mailbox without timers.
 - False alarms under overload looked like clients that time out behind their own batches, but no client did. All six traced rigs had an open channel without a client.
   With three nodes on one core and latencies of 15 to 97 s, 3 of 5 campaigns had false alarms before the change, and 0 of 4 after it.
+- Flushes still took 2 s after that change. A refused item held its Python client's whole request until the timeout, while timers waited for that client's
+  next request. Two clients that were blocked by timers waited for each other in the same way.
 - Two successive timers of one sender seemed to show that timers are not watchdogs, but senders that take turns never have those.
 
 ## Limits

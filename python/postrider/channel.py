@@ -91,6 +91,9 @@ class Channel:
         """Returns whether messages wait for the channel's id."""
         return self.handle is None and bool(self.bodies) and not self.has_failed()
 
+    def is_deferred(self) -> bool:
+        return self.error is not None and self.error.code == "TIMER_DUE"
+
     def has_failed(self) -> bool:
         return self.error is not None and not self.error.retryable
 
@@ -125,7 +128,8 @@ class Channel:
         self.error = PostriderError(
             error.code, f"sending to {self.mailbox!r}: {error.message}", error.retryable, outcome
         )
-        self.failure_count += 1
+        # The node has already waited, and a timer's wait says nothing about the path to the mailbox.
+        self.failure_count = 0 if self.is_deferred() else self.failure_count + 1
 
 
 Runs = dict[Channel, list[str]]

@@ -156,7 +156,9 @@ class Sender:
             # A late wake-up follows a pause of this process, which is a silence.
             now = time.monotonic()
             if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
-                self._blocked_seconds += now - max(self._stall_time, wait_time)
+                # Two clients whose messages wait for timers would otherwise wait for each other.
+                if not channel.is_deferred():
+                    self._blocked_seconds += now - max(self._stall_time, wait_time)
                 self._stall_time = now
 
     def _run_queue(self, queue: SendQueue) -> None:

@@ -131,6 +131,25 @@ class ClusterTest(ClientTestCase):
             link.forwarding.set()
         self.assertEqual([alarm.body for alarm in read_messages(alarms, 2)], ["delayed", "last"])
 
+    def test_message_that_waits_for_a_timer_does_not_hold_its_request(self) -> None:
+        link = Proxy(self.client.get_node_url())
+        self.addCleanup(link.close)
+        with (
+            postrider.Client([link.url], self.token) as stalled_client,
+            stalled_client.open_sender("stalled") as stalled_sender,
+            postrider.Client([self.client.get_node_url()], self.token, timeout_seconds=1.5) as client,
+            client.open_sender("silent") as sender,
+        ):
+            for each in (stalled_sender, sender):
+                each.send("python/deferred", "first")
+                each.flush()
+            link.forwarding.clear()
+            time.sleep(1.5)
+            sender.send("python/deferred", "second")
+            with self.assertRaisesRegex(postrider.PostriderError, "overdue timer"):
+                sender.flush()
+            link.forwarding.set()
+
     def test_failure_is_reported_once(self) -> None:
         with self.client.open_sender("recovering") as sender:
             sender.send("python/mixed", "x" * (4 << 20))

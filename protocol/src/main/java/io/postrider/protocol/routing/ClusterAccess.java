@@ -68,6 +68,9 @@ public interface ClusterAccess {
         /** The mailbox refused for a retryable reason, such as a full backlog. The channel keeps retrying. */
         default void onStalled(Failure reason) {}
 
+        /** The mailbox has refused {@code attemptCount} attempts in succession, the last for an overdue timer. The channel keeps retrying. */
+        default void onDeferred(int attemptCount) {}
+
         /**
          * The mailbox already had the messages up to {@code lastSequence}, and ignored those of a run. It precedes the acknowledgement.
          *

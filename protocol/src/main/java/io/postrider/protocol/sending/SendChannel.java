@@ -410,8 +410,15 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             }
             case DISK_FULL ->
                 retryOrFail(createFailure(ErrorCode.DISK_FULL, "is on a node whose disk is full"), this::onLocated);
-            case THROTTLED, TIMER_DUE ->
+            case THROTTLED -> pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+            case TIMER_DUE -> {
                 pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+                if (session != null) {
+                    // Two clients whose messages wait for timers would otherwise wait for each other.
+                    context.stalls.ignoreStall();
+                }
+                listener.onDeferred(retryCount);
+            }
         }
     }
 

@@ -24,8 +24,7 @@ final class StallDetector {
     private long endedStallsMs;
     private long currentStallMs;
 
-    /** Whether the application has sent during a stall, since it last had no unacknowledged message. */
-    private boolean isAsynchronous;
+    private boolean isStallIgnored;
 
     StallDetector(EventLoop loop) {
         this.loop = loop;
@@ -40,9 +39,14 @@ final class StallDetector {
     void recordSend(long nowMs) {
         lastSendMs = nowMs;
         if (currentStallMs > 0) {
-            currentStallMs = 0;
-            isAsynchronous = true;
+            ignoreStall();
         }
+    }
+
+    /** Counts no blocked time until all messages are acknowledged. */
+    void ignoreStall() {
+        currentStallMs = 0;
+        isStallIgnored = waitingChannelCount > 0;
     }
 
     /** Counts a channel that has unacknowledged messages. */
@@ -56,7 +60,7 @@ final class StallDetector {
         if (--waitingChannelCount == 0) {
             endedStallsMs += currentStallMs;
             currentStallMs = 0;
-            isAsynchronous = false;
+            isStallIgnored = false;
         }
     }
 
@@ -67,7 +71,7 @@ final class StallDetector {
             // A late check follows a pause of this process, which is a silence.
             if (nowMs - lastSendMs >= MIN_STALL_MS && nowMs - lastCheckMs < CHECK_INTERVAL_MS + MIN_STALL_MS) {
                 lastStallMs = nowMs;
-                currentStallMs += isAsynchronous ? 0 : nowMs - (currentStallMs == 0 ? lastSendMs : lastCheckMs);
+                currentStallMs += isStallIgnored ? 0 : nowMs - (currentStallMs == 0 ? lastSendMs : lastCheckMs);
             }
         }
         lastCheckMs = nowMs;

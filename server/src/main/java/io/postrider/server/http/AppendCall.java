@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the bodies of one HTTP item, and ends its call when the last is saved or the channel is refused. */
 final class AppendCall implements ClusterAccess.ChannelListener {
+    private static final int MAX_DEFERRED_ATTEMPTS = 5;
+
     private final Router router;
     private final Call<Saved> call;
     private final ChannelHandle handle;
@@ -114,6 +116,16 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     @Override
     public void onStalled(Failure reason) {
         call.fail(new PostriderException(reason, true));
+    }
+
+    /** Waiting here would hold back the client's next request, whose messages the timer may be waiting for. */
+    @Override
+    public void onDeferred(int attemptCount) {
+        if (attemptCount >= MAX_DEFERRED_ATTEMPTS) {
+            String message =
+                    "mailbox '" + handle.mailbox() + "' has an overdue timer that precedes the reported silence's end";
+            call.fail(new HttpError(503, "TIMER_DUE", message, true, true));
+        }
     }
 
     @Override

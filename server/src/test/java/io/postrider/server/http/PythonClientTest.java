@@ -35,6 +35,11 @@ class PythonClientTest {
         cluster.client
                 .attachGroup(Selector.of("python/watched"), PostriderClient.defineGroup("watchdog", watchdog))
                 .join();
+        createMailboxes("python/deferred");
+        String timeout = "{ onMessage(message, ctx) { ctx.setTimer('silence', 1000); } }";
+        cluster.client
+                .attachGroup(Selector.of("python/deferred"), PostriderClient.defineGroup("timeout", timeout))
+                .join();
         assertThat(Programs.runProgram(createRunner("test_values", "test_channel", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }

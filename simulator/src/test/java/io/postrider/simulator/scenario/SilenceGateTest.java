@@ -128,6 +128,27 @@ class SilenceGateTest {
         scenario.finishAndCheck();
     }
 
+    @Test
+    void clientsWhoseMessagesWaitForTimersDoNotWaitForEachOther() {
+        setTimerNames(ReceivedMessage::sender);
+        scenario.createMailbox("other", scenario.getMachine(0), "timers");
+        SenderHistory left = scenario.openSender(null);
+        SenderHistory right = scenario.openSender(null);
+        SendStream[] streams = {left.getStream("rig"), right.getStream("other")};
+        sendMessages(left.getStream("other"), right.getStream("rig"));
+        sendMessages(streams);
+        pauseCluster();
+
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(streams);
+        assertThat(streams).allMatch(stream -> stream.getUnansweredCount() == 1);
+        scheduler.runFor(2000);
+
+        assertThat(streams).allMatch(stream -> stream.getUnansweredCount() == 0);
+        // Each of the four timers expires before the last messages, and two after them.
+        assertThat(expirationCount).isEqualTo(6);
+    }
+
     private void setTimerNames(Function<ReceivedMessage, String> getName) {
         scenario.cluster.getHandlers().setBehavior(run -> {
             ReceivedMessage message = run.getInvocation().message();
