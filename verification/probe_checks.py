@@ -66,6 +66,8 @@ def check_limits(history):
             history.coverage["full outboxes"] += 1
             if not result["isPaused"]:
                 yield f"{prefix}: a group ran although its outbox was full"
+        if result.get("isSuspended") is False:
+            yield f"{prefix}: a failed commit did not suspend its group"
         if ["maxBriefcaseBytes" in letter["message"] for letter in result["deadLetters"]] != [True]:
             yield f"{prefix}: expected one dead letter for maxBriefcaseBytes, but found {result['deadLetters']}"
 

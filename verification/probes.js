@@ -109,9 +109,11 @@ function probeLimits(round) {
   const isPaused = readForwarded().at(-1)?.[0] !== sends.length;
   attachReader(destination, { destinations: [] });
   round.sendBodies(source, [{ index: -1, text: '', paddingBytes: maxBriefcaseBytes }]);
+  const isSuspended = round.waitUntilHandled(source).some(({ suspended }) => suspended);
+  round.retry('resume', () => resumeGroup(source, payloadReader, { ...CALL_OPTIONS, skip: true }));
   const events = [source, destination].map((mailbox) => round.readEvents(mailbox, payloadReader));
   sleep(4000);
-  return { refusals, sends, forwarded, backlogBytes, isPaused, events, deadLetters: round.listDeadLetters() };
+  return { refusals, sends, forwarded, backlogBytes, isPaused, isSuspended, events, deadLetters: round.listDeadLetters() };
 }
 
 /** One handler run creates, configures, moves and deletes a mailbox, and then creates and deletes it again. */

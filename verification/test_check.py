@@ -213,7 +213,8 @@ class CheckTest(unittest.TestCase):
         result = self.find_result("probeLimits")
         result["refusals"]["maxMessageBytes"] = None
         result["events"][0] *= 2
-        result.update(isPaused=False, deadLetters=[])
+        result.update(isPaused=False, isSuspended=False, deadLetters=[])
+        self.assert_violation(probe_checks.check_limits, "did not suspend")
         for expected_text in ("exceeding maxMessageBytes", "was full after", "outbox was full", "maxBriefcaseBytes"):
             self.assert_violation(probe_checks.check_limits, expected_text)
         result["backlogBytes"] *= 2

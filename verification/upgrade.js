@@ -139,7 +139,12 @@ function readState(finalSequence) {
   });
   const earlier = getBriefcases(sources, forwarder);
   for (const deadlineMs = Date.now() + 60_000; readEvents('timer').length < 2 && Date.now() < deadlineMs; ) sleep(200);
-  const later = getBriefcases(sources, forwarder);
+  // The single expiration may have preceded the first read, which leaves no time for a tick.
+  let later = earlier;
+  const hasTicked = (name) => later[name].tickCount > earlier[name].tickCount;
+  for (const deadlineMs = Date.now() + 10_000; !sources.every(hasTicked) && Date.now() < deadlineMs; sleep(200)) {
+    later = getBriefcases(sources, forwarder);
+  }
   const sumCounts = ({ entries }) =>
     [...entries].reduce((sum, [key, { count, text }]) => sum + (text === `${key}`.padEnd(1000, '.') ? count : -1e9), 0);
   return {
