@@ -65,8 +65,11 @@ Three nodes on six cores of a machine that other jobs loaded heavily.
 | Resets without a commit | `campaign` at 100,000 messages/s: cores without and with timers, two pairs | Not measured | 3.04 and 3.09; 2.62 and 2.72 |
 | | Its p50 and p99 in ms | | 16/46 and 19/87; 16/98 and 13/57, so within the noise |
 | Asking clients | `campaign` at 300,000 messages/s with 30,000 mailboxes: cores of all nodes, three alternating pairs on 20 shared cores | 5.78, 4.68, 6.26 | 4.33, 7.05, 5.85; the noise exceeds the difference |
+| Deferring fewer messages | Shape 544372772 at 5,000 messages/s: p99 in ms, one pair | 11,657, not sustained | 295 |
+| | Shape 544372776 at 5,000 messages/s, one pair; 18 without timers | 625 | 15 |
+| That, and `TIMER_DUE` over HTTP | Black-box check without faults: p99 of the flushes of four senders, in s | 1.5-7.8 | 0.5-1.3 and 0.3-2.7; the longest took 5.6 |
 
-In the first two rows, the "before" column is 0.4.0, which also has another engine. In a profile, reordering a group's two timers at each reset took
+The last three rows ran on 12 to 20 shared cores. In the first two rows, the "before" column is 0.4.0, which also has another engine. In a profile, reordering a group's two timers at each reset took
 2.4% of the samples. A repeated effect now stores one number in the group; that gain was not measured alone.
 A period above the commit age still costs one commit per expiration.
 
@@ -90,7 +93,7 @@ A period above the commit age still costs one commit per expiration.
   a 2 s hold grew to a p99 of 10.4 s (shape 544372772 at 6,000 messages/s; 0.1 s without timers).
 - Slow flushes in the black-box check were blamed on CPU pressure. They waited for a killed client's timeout: their p99 was 1.5 to 7.8 s, and 0.15 s at a mailbox without timers.
 - False alarms under overload looked like clients that time out behind their own batches, but no client did. All six traced rigs had an open channel without a client.
-  With three nodes on one core and latencies of 15 to 97 s, 3 of 5 campaigns had false alarms before the change, and 0 of 4 after it.
+  With three nodes on one core and latencies of 15 to 97 s, 3 of 5 campaigns had false alarms before the change, and 0 of 6 after it.
 - Flushes still took 2 s after that change. A refused item held its Python client's whole request until the timeout, while timers waited for that client's
   next request. Two clients that were blocked by timers waited for each other in the same way.
 - Two successive timers of one sender seemed to show that timers are not watchdogs, but senders that take turns never have those.
@@ -100,6 +103,7 @@ A period above the commit age still costs one commit per expiration.
 [The guarantees](../docs/guarantees.md#timers) list the conditions. The budget for meshes and the loss of a silence at a shared relay are matters of cost, and not undecidable.
 
 - The black-box check's `recover` fault gave Python devices false alarms 30 s after their due times. That was the limit for a client that answers but
-  does not deliver, which is now 10 minutes. Three runs with that limit had none.
+  does not deliver, which is now 10 minutes. Four runs with that limit had none.
+- A message still waits up to 6 s if its own watchdog is overdue while another client of the mailbox is dead. Either order without that wait can be a wrong verdict.
 - Timers wait for as long as senders are refused, and repeating ones are merged during each hold.
 - After an expiration fails, the others of its tick run one per task.
