@@ -27,8 +27,20 @@ p99 of outputs from the fault's fifth second, in ms. One `bench failover` run ea
 | 100 ms of network delay | Not run | 25 | 33 |
 | 640 KiB/s per link | 7,197 | 41; **3,627 at 60,000** | 18 |
 
-On a congested link the leader's query waits behind its entries, so it resigns late. Runs on 30 to 60 loaded one-core
+Runs on 30 to 60 loaded one-core
 machines without injected faults had up to nine resignations each, at delays of 40 to 1,094 ms.
+
+## Congested links
+
+The leader's query waited behind up to 8 MiB of entries per shard, and the answers behind the entries of the other nodes' shards. A transfer also needs
+the successor to have all 4 MiB of pending entries. `SendWindow` now halves a follower's window while its responses to heartbeats are over 200 ms late, and
+admission follows the quorum's window. The age of the oldest unacknowledged entry was rejected as the signal, because a slow disk needs a large window.
+
+| 640 KiB/s per link | Before | After |
+|---|---|---|
+| `CongestedLinkTest`: until the leader changes, simulated s | 13.0 | 3.8 |
+| `bench failover`, 60,000 messages/s, one run each: p99 from the fifth second, ms | 9,691 | 33 |
+| The same: highest latency, ms | 11,487 | 3,157 |
 
 ## Failures
 

@@ -30,6 +30,11 @@ public interface ReplicatedLog {
         return 0;
     }
 
+    /** Returns the pending bytes that congested links to a quorum allow. More would delay a transfer of leadership. */
+    default long getCongestionLimitBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns whether a forced recovery, at any time in the shard's history, may have discarded committed entries. */
     default boolean hasAcceptedDataLoss() {
         return getRecoveryCount() > 0;

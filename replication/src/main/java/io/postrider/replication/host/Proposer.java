@@ -87,6 +87,11 @@ final class Proposer {
         return deferredBytes + applier.getProposedBytes();
     }
 
+    long getCongestionLimitBytes() {
+        long byteCount = consensus.getQuorumWindowBytes();
+        return byteCount < context.getSettings().windowBytes() ? byteCount : Long.MAX_VALUE;
+    }
+
     long getFollowerLagBytes() {
         long appliedIndex = log.getCommitIndex();
         for (FollowerHealth follower : consensus.listFollowers()) {

@@ -95,7 +95,12 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public long getFollowerLagBytes() {
+    public long getCongestionLimitBytes() {
+        Proposer proposer = findProposer();
+        return proposer == null ? Long.MAX_VALUE : proposer.getCongestionLimitBytes();
+    }
+
+    @Override public long getFollowerLagBytes() {
         Proposer proposer = findProposer();
         return proposer == null ? 0 : proposer.getFollowerLagBytes();
     }

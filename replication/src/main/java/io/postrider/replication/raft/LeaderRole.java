@@ -84,6 +84,10 @@ final class LeaderRole {
         return index;
     }
 
+    long getQuorumWindowBytes() {
+        return findQuorumValue(Replicator::getWindowBytes);
+    }
+
     boolean hasCommittedInTerm() {
         return log.getCommitIndex() >= firstIndex;
     }
@@ -182,7 +186,7 @@ final class LeaderRole {
         Set<Long> aheadNodeIds = new HashSet<>();
         for (Replicator replicator : replicators) {
             FollowerHealth health = replicator.getHealth();
-            health.onTick();
+            replicator.onTick(getElapsedMicros());
             if (!isSkipped) {
                 replicator.sendHeartbeat(getIdleDelayMs() > 0
                         && health.getRoundTripMs() < MAX_DEFERRING_ROUND_TRIP_MS

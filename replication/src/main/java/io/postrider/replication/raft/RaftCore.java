@@ -153,6 +153,11 @@ public final class RaftCore {
         Objects.requireNonNull(leader).sendDeferredEntries();
     }
 
+    /** Returns the unacknowledged bytes that the links to a quorum currently allow. Requires leadership. */
+    public long getQuorumWindowBytes() {
+        return Objects.requireNonNull(leader).getQuorumWindowBytes();
+    }
+
     /** Returns the other members, or none if this replica does not lead. */
     public List<FollowerHealth> listFollowers() {
         return leader == null ? List.of() : leader.listFollowers();

@@ -20,6 +20,7 @@ final class Replicator {
     private final FollowerHealth health;
     private final EntryIndex index;
     private final Peer peer;
+ private final SendWindow window;
     private long sentIndex;
     private long windowStartIndex;
     private long minResponseSequence = 1;
@@ -36,6 +37,7 @@ final class Replicator {
         health = new FollowerHealth(context, node, leader.getBaseRoundTrips());
         index = context.log().getIndex();
         peer = context.getPeer(node);
+ window = new SendWindow(context.getSettings());
         sentIndex = index.getLastIndex();
         windowStartIndex = sentIndex;
     }
@@ -56,6 +58,18 @@ final class Replicator {
                         < context.getSettings().frameBytes() / 2;
     }
 
+    long getWindowBytes() {
+        return window.getByteLimit();
+    }
+
+    void onTick(long elapsedMicros) {
+        health.onTick();
+        boolean isStreaming = !isProbing && windowStartIndex >= index.getBaseIndex();
+        window.onTick(
+                (elapsedMicros - confirmedSequence) / 1000 - health.getBaseRoundTripMs(),
+                isStreaming ? index.countBytes(windowStartIndex, sentIndex) : 0);
+    }
+
     boolean hasUnsentEntries() {
         return sentIndex < index.getLastIndex();
     }
@@ -68,8 +82,8 @@ final class Replicator {
 
     void sendNewEntries() {
         EntryCache cache = context.log().getCache();
-        int frameBytes = context.getSettings().frameBytes();
-        while (canSendEntries()) {
+        int frameBytes = (int) Math.min(context.getSettings().frameBytes(), window.getByteLimit());
+ while (canSendEntries()) {
             List<LogRecord> entries = cache.getEntries(sentIndex + 1, index.getLastIndex(), frameBytes);
             if (entries.isEmpty()) {
                 isLoading = true;
@@ -85,6 +99,7 @@ final class Replicator {
         if (response.sequence() > confirmedSequence) {
             confirmedSequence = response.sequence();
             health.onResponse();
+ window.onResponse();
             if (confirmedSequence > lastDeferrableSequence) {
                 health.addRoundTripSample(roundTripMs);
             }
@@ -131,7 +146,7 @@ final class Replicator {
                 && sentIndex >= getMinSentIndex()
                 && sentIndex < index.getLastIndex()
                 && index.countBytes(windowStartIndex, sentIndex)
-                        < context.getSettings().windowBytes();
+                        < window.getByteLimit();
     }
 
     /** An empty member gets the snapshot even if the log is complete. */

@@ -213,9 +213,8 @@ public final class AppendServer {
      */
     private long getMaxPendingBytes() {
         long lagBytes = leadership.log.getFollowerLagBytes();
-        return lagBytes > IGNORED_FOLLOWER_LAG_BYTES
-                ? MAX_PENDING_BYTES
-                : Math.clamp(MAX_FOLLOWER_LAG_BYTES - lagBytes, MIN_PENDING_BYTES, MAX_PENDING_BYTES);
+        long byteCount = lagBytes > IGNORED_FOLLOWER_LAG_BYTES ? MAX_PENDING_BYTES : MAX_FOLLOWER_LAG_BYTES - lagBytes;
+        return Math.clamp(Math.min(byteCount, leadership.log.getCongestionLimitBytes()), MIN_PENDING_BYTES, MAX_PENDING_BYTES);
     }
 
     private static boolean hasMailbox(Slice runs, LongPredicate condition) {

@@ -1,0 +1,64 @@
+package io.postrider.simulator.scenario;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.server.node.config.NodeSettings;
+import io.postrider.protocol.model.Limits;
+import io.postrider.simulator.harness.ClusterSpec;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class CongestedLinkTest {
+    private static final int LINK_BYTES_PER_MS = 640;
+    private static final int MESSAGE_BYTES = 20_000;
+
+    private final Scenario scenario = new Scenario(1, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 16));
+    private boolean isFaultActive = true;
+
+    @Test
+    void leaderResignsAlthoughAllShardsExceedItsLinks() {
+        SimulatedMachine machine = scenario.getMachine(0);
+        int shardId = scenario.createMailbox("rig/0", machine, "check").shardId;
+        for (int index = 1; index < 3; index++) {
+            scenario.createMailbox("rig/" + index, scenario.getMachine(index), "check");
+        }
+        for (int index = 0; index < 3; index++) {
+            sendRepeatedly(scenario.openStream("rig/" + index));
+        }
+        scenario.scheduler.runFor(1000);
+
+        limitBandwidth(machine.getNodes().getFirst().getInfo().id());
+
+        boolean hasResigned = scenario.scheduler.runUntil(
+                () -> scenario.cluster.findLeader(shardId) != null && scenario.getLeaderMachine(shardId) != machine, 5000);
+        assertThat(hasResigned).isTrue();
+        isFaultActive = false;
+        scenario.finishAndCheck();
+    }
+
+    private void sendRepeatedly(SendStream stream) {
+        if (isFaultActive) {
+            stream.sendIncompressibleMessage(MESSAGE_BYTES);
+            scenario.scheduler.scheduleMs(10, () -> sendRepeatedly(stream));
+        }
+    }
+
+    private void limitBandwidth(long nodeId) {
+        Map<List<Long>, Long> queueEndsMicros = new HashMap<>();
+        scenario.cluster.getNetwork().addFilter((source, destination, _, frame, delivery) -> {
+            List<Long> link = List.of(source.getNodeId(), destination.getNodeId());
+            if (!isFaultActive || link.contains(0L) || Collections.frequency(link, nodeId) != 1) {
+                return true;
+            }
+            long nowMicros = scenario.scheduler.getNowNanos() / 1000;
+            long endMicros = Math.max(nowMicros, queueEndsMicros.getOrDefault(link, 0L)) + 1000L * frame.length() / LINK_BYTES_PER_MS;
+            queueEndsMicros.put(link, endMicros);
+            scenario.scheduler.scheduleMicros(endMicros - nowMicros, delivery);
+            return false;
+        });
+    }
+}
