@@ -73,6 +73,11 @@ public final class ReplicaHost {
         return replicas.values().stream().anyMatch(ShardReplica::hasApplyBacklog);
     }
 
+    /** Returns whether a replica follows a leader that it has yet to catch up with. */
+    public boolean isCatchingUp() {
+        return replicas.values().stream().anyMatch(replica -> replica.getLeaderId() != 0 && replica.isLagging());
+    }
+
     public DelayMonitor getDelayMonitor() {
         return delayMonitor;
     }

@@ -125,7 +125,11 @@ final class ShardReplica implements ConsensusListener {
         return applier.isLeader() ? proposer : null;
     }
 
-    boolean isConnected() {
+    boolean isLagging() {
+ return lag.isLagging();
+ }
+
+ boolean isConnected() {
         boolean isConnected = recovery == null && getLeaderId() != 0 && !lag.isLagging();
         for (FollowerHealth follower : listFollowers()) {
             isConnected &= follower.isResponsive();

@@ -252,11 +252,13 @@ final class ShardSupervisor {
 
     /** A loop that replays other shards would answer too slowly to keep the leadership. Moves must not wait for ever, though. */
     private void answerOffer(Consumer<Response> responder) {
-        if (postponedOfferCount < MAX_POSTPONED_OFFER_COUNT && loop.getHost().hasApplyBacklog()) {
+        boolean isDataShard = ShardIds.isDataShard(replica.getShardId());
+        // No move waits for a system shard, and a backlog is unknown until its entries have arrived.
+        boolean isBusy = loop.getHost().hasApplyBacklog() || (!isDataShard && loop.getHost().isCatchingUp());
+        if (postponedOfferCount < MAX_POSTPONED_OFFER_COUNT && isBusy) {
             postponedOfferCount++;
             responder.accept(shard.createRedirect());
-        } else if (!ShardIds.isDataShard(replica.getShardId())) {
-            responder.accept(Response.DONE);
+        } else if (!isDataShard) { responder.accept(Response.DONE);
         } else {
             loop.warmUpNode(() -> {
                 if (!isClosed && !shard.isLeader()) {

@@ -46,7 +46,16 @@ final class DataDirectory implements Closeable {
     }
 
     Path getLoopDirectory(int loopIndex) {
-        return path.resolve("loop-" + loopIndex);
+        return resolveLoopDirectory(path, loopIndex);
+    }
+
+    /** Returns whether a node has run in {@code directory}. */
+    static boolean hasLog(Path directory) {
+        return Files.exists(resolveLoopDirectory(directory, 0));
+    }
+
+    private static Path resolveLoopDirectory(Path directory, int loopIndex) {
+        return directory.resolve("loop-" + loopIndex);
     }
 
     @Override

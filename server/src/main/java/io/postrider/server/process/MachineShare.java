@@ -94,7 +94,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
             // The compiler yields to messages. The JVM warns of missing privileges, which a lower priority does not
             // need.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:CompilerThreadPriority=10",
+            
             "-XX:-PrintWarnings",
             "-Xms128m",
             "-Xmn48m",
@@ -152,6 +152,10 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
 
     /** Returns the options for heap, threads and collector, followed by {@code overrides}, which take precedence. */
     List<String> createJvmOptions(List<String> overrides) {
+        return createJvmOptions(overrides, false);
+    }
+
+    List<String> createJvmOptions(List<String> overrides, boolean isRestart) {
         // The rest is for message pages, socket buffers, compiled code, the page cache and other programs.
         long heapMib = Math.clamp((memoryBytes >> 20) * 3 / 8, MIN_HEAP_MIB, MAX_HEAP_MIB);
         int processorCount = Math.max(1, (int) coreCount);
@@ -191,6 +195,8 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
                     .forEach(options::add);
             if (coreCount == 1 && hasDefaultHeap && hasDefaultCollector) {
                 options.addAll(WHOLE_CORE_OPTIONS);
+                // A replay fills the core, and would stay interpreted at the lower priority. See journal/leadership-return.md.
+                options.add("-XX:CompilerThreadPriority=" + (isRestart ? 5 : 10));
             }
         } else {
             options.add("-XX:CompileCommand=quiet");

@@ -72,7 +72,7 @@ final class NodeProcess implements NodeMonitor {
                 options.machine(),
                 Boolean.getBoolean(MachineShare.SECONDARY_PROPERTY));
         DuplicateNodeCheck.requireOriginalStopped(cluster, directory.getPath(), self);
-        boolean isRestart = Files.exists(directory.getLoopDirectory(0));
+        boolean isRestart = DataDirectory.hasLog(directory.getPath());
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
         NodeConfig config = new NodeConfig(

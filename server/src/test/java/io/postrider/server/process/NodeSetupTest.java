@@ -59,6 +59,13 @@ class NodeSetupTest {
     }
 
     @Test
+    void compilerOfARestartedNodeHasAHigherPriority() {
+        MachineShare share = new MachineShare(1, 4L << 30);
+        assertThat(share.createJvmOptions(List.of(), false)).contains("-XX:CompilerThreadPriority=10");
+        assertThat(share.createJvmOptions(List.of(), true)).contains("-XX:CompilerThreadPriority=5");
+    }
+
+    @Test
     void oneNodePerCoreIsPrimaryAndGetsMostOfTheMemory() {
         MachineShare machine = new MachineShare(2, 8L << 30);
         assertThat(List.of(0, 1, 2, 3))
