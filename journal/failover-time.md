@@ -18,6 +18,8 @@ A packet costs about 0.3 ms of CPU on a small machine, and collections there pau
 
 | Option | Result |
 |---|---|
+| A follower probes a leader whose heartbeat is overdue | Added later. An idle shard fails over within 1.15 s in `IdleShardTest`. Secondary nodes and a leader's first 10 s are exempt, since they often pause that long. |
+| An idle subscriber leaves a request with a follower | Added later. It costs a connection and two requests in two minutes, whereas shorter polls would cost requests all the time. |
 | Heartbeats every 100 ms | Six times the idle packets; rejected without a run |
 | A follower probes whenever a stream of entries stops | Two more packets per entry on a quiet shard, and no help for an idle one; rejected without a run |
 | A follower probes when a caller pings it | Chosen. Callers already ping followers when the leader is silent, so a working shard pays nothing. |

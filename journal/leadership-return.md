@@ -40,6 +40,26 @@ cold JVM's replay and catch-up.
 Not measured alone: a transfer now sends the successor's deferred entries at once, and a one-core node runs its move warm-up
 when it has caught up instead of just after it starts to lead.
 
+## A cold node on one core
+
+Three nodes were pinned to one core each, on a host that other jobs kept at a load average of 35 to 110. TLS was forced on, and CPU pressure was disabled. The variants of a row
+ran at the same time on different cores. Each cell has the time from the start to the end of a move, and the highest latency after the return.
+
+| Finding | Change | Load | Before | After |
+|---|---|---|---|---|
+| Replicas hashed the code of each mailbox's groups again: 8.6 of the loop's 16 CPU seconds. | A cache in `GroupCode` and `Interner` | 200,000 mailboxes, 30,000 messages/s, with the next row | 22.8 s, 785 ms | 12.9 s, 536 ms |
+| Handshakes, the worker's first runs and the move warm-up followed the transfer. | `LeaderWarmUp`, and callers connect early | 9,000 mailboxes, 30,000 messages/s, 16 clients, with the previous row | 7.3, 7.9 s; 1,011, 852 ms | 5.4, 5.8 s; 738, 493 ms |
+| The same, before the last adjustments | | 3,000 mailboxes, 15,000 messages/s | 6.4, 7.0, 6.8 s; 194, 173, 220 ms | 5.1, 5.6, 5.3 s; 266, 271, 70 ms |
+| The compiler got 9% of the core, and half of the loop's time was interpretation. | Nice value 5 instead of 10 after a restart | 9,000 mailboxes | 10.8, 8.5, 10.1 s; 870, 595, 1,504 ms | 4.1, 8.7, 5.2 s; 181, 990, 280 ms |
+| The same | Nice value 0, not chosen | | | 5.1, 6.0, 7.4 s; 157, 408, 1,189 ms |
+
+A third pair of the second row was lost to a pause of the whole host. The gain of the warm-up alone was not measured, and at the small load it shows none.
+
+- We first dismissed the compiler's priority, after one pair at the small load showed no gain. It matters once replay and live traffic fill the core.
+- System shards returned during the replay, and were resigned within a second. They now wait until all replicas have caught up. Not measured alone.
+- The simulator's wrapper did not forward `prepareLeadership`, so no simulated test had run it.
+- Shards do not return one at a time, because an event loop owns only one data shard.
+
 ## Rejected
 
 - Skipping the warm-up whenever a move waits. With thousands of moves a minute one always does, and a cold JVM would get

@@ -100,7 +100,8 @@ final class ReplicaHandle implements Replica {
         return proposer == null ? Long.MAX_VALUE : proposer.getCongestionLimitBytes();
     }
 
-    @Override public long getFollowerLagBytes() {
+    @Override
+    public long getFollowerLagBytes() {
         Proposer proposer = findProposer();
         return proposer == null ? 0 : proposer.getFollowerLagBytes();
     }

@@ -126,10 +126,10 @@ final class ShardReplica implements ConsensusListener {
     }
 
     boolean isLagging() {
- return lag.isLagging();
- }
+        return lag.isLagging();
+    }
 
- boolean isConnected() {
+    boolean isConnected() {
         boolean isConnected = recovery == null && getLeaderId() != 0 && !lag.isLagging();
         for (FollowerHealth follower : listFollowers()) {
             isConnected &= follower.isResponsive();

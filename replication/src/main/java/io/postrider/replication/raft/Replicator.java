@@ -20,7 +20,7 @@ final class Replicator {
     private final FollowerHealth health;
     private final EntryIndex index;
     private final Peer peer;
- private final SendWindow window;
+    private final SendWindow window;
     private long sentIndex;
     private long windowStartIndex;
     private long minResponseSequence = 1;
@@ -37,7 +37,7 @@ final class Replicator {
         health = new FollowerHealth(context, node, leader.getBaseRoundTrips());
         index = context.log().getIndex();
         peer = context.getPeer(node);
- window = new SendWindow(context.getSettings());
+        window = new SendWindow(context.getSettings());
         sentIndex = index.getLastIndex();
         windowStartIndex = sentIndex;
     }
@@ -83,7 +83,7 @@ final class Replicator {
     void sendNewEntries() {
         EntryCache cache = context.log().getCache();
         int frameBytes = (int) Math.min(context.getSettings().frameBytes(), window.getByteLimit());
- while (canSendEntries()) {
+        while (canSendEntries()) {
             List<LogRecord> entries = cache.getEntries(sentIndex + 1, index.getLastIndex(), frameBytes);
             if (entries.isEmpty()) {
                 isLoading = true;
@@ -99,7 +99,7 @@ final class Replicator {
         if (response.sequence() > confirmedSequence) {
             confirmedSequence = response.sequence();
             health.onResponse();
- window.onResponse();
+            window.onResponse();
             if (confirmedSequence > lastDeferrableSequence) {
                 health.addRoundTripSample(roundTripMs);
             }
@@ -145,8 +145,7 @@ final class Replicator {
                 && !isClosed
                 && sentIndex >= getMinSentIndex()
                 && sentIndex < index.getLastIndex()
-                && index.countBytes(windowStartIndex, sentIndex)
-                        < window.getByteLimit();
+                && index.countBytes(windowStartIndex, sentIndex) < window.getByteLimit();
     }
 
     /** An empty member gets the snapshot even if the log is complete. */

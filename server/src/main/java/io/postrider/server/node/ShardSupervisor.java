@@ -254,11 +254,13 @@ final class ShardSupervisor {
     private void answerOffer(Consumer<Response> responder) {
         boolean isDataShard = ShardIds.isDataShard(replica.getShardId());
         // No move waits for a system shard, and a backlog is unknown until its entries have arrived.
-        boolean isBusy = loop.getHost().hasApplyBacklog() || (!isDataShard && loop.getHost().isCatchingUp());
+        boolean isBusy = loop.getHost().hasApplyBacklog()
+                || (!isDataShard && loop.getHost().isCatchingUp());
         if (postponedOfferCount < MAX_POSTPONED_OFFER_COUNT && isBusy) {
             postponedOfferCount++;
             responder.accept(shard.createRedirect());
-        } else if (!isDataShard) { responder.accept(Response.DONE);
+        } else if (!isDataShard) {
+            responder.accept(Response.DONE);
         } else {
             loop.warmUpNode(() -> {
                 if (!isClosed && !shard.isLeader()) {

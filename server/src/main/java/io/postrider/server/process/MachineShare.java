@@ -94,7 +94,6 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
             // The compiler yields to messages. The JVM warns of missing privileges, which a lower priority does not
             // need.
             "-XX:ThreadPriorityPolicy=1",
-            
             "-XX:-PrintWarnings",
             "-Xms128m",
             "-Xmn48m",
@@ -195,7 +194,8 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
                     .forEach(options::add);
             if (coreCount == 1 && hasDefaultHeap && hasDefaultCollector) {
                 options.addAll(WHOLE_CORE_OPTIONS);
-                // A replay fills the core, and would stay interpreted at the lower priority. See journal/leadership-return.md.
+                // A replay fills the core, and would stay interpreted at the lower priority. See
+                // journal/leadership-return.md.
                 options.add("-XX:CompilerThreadPriority=" + (isRestart ? 5 : 10));
             }
         } else {

@@ -41,7 +41,8 @@ public final class NodeLauncher {
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
                 .filter(option -> !option.isEmpty());
         command.addAll(share.createJvmOptions(
-                Stream.concat(inherited, jvmOptions.stream()).toList(), DataDirectory.hasLog(Path.of(options.dataDirectory()))));
+                Stream.concat(inherited, jvmOptions.stream()).toList(),
+                DataDirectory.hasLog(Path.of(options.dataDirectory()))));
         command.addAll(List.of(
                 "-cp", System.getProperty("java.class.path"), NodeMain.class.getName(), options.formatArgument()));
         if (share.isSecondary()) {

@@ -22,7 +22,6 @@ import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,22 +1,24 @@
 package io.postrider.simulator.scenario;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.model.Limits;
+import io.postrider.server.node.config.NodeSettings;
+import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
-import io.postrider.server.node.config.NodeSettings;
-import io.postrider.protocol.model.Limits;
-import io.postrider.simulator.harness.ClusterSpec;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CongestedLinkTest {
     private static final int LINK_BYTES_PER_MS = 640;
     private static final int MESSAGE_BYTES = 20_000;
 
-    private final Scenario scenario = new Scenario(1, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 16));
+    private final Scenario scenario =
+            new Scenario(1, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 16));
     private boolean isFaultActive = true;
 
     @Test
@@ -34,7 +36,8 @@ class CongestedLinkTest {
         limitBandwidth(machine.getNodes().getFirst().getInfo().id());
 
         boolean hasResigned = scenario.scheduler.runUntil(
-                () -> scenario.cluster.findLeader(shardId) != null && scenario.getLeaderMachine(shardId) != machine, 5000);
+                () -> scenario.cluster.findLeader(shardId) != null && scenario.getLeaderMachine(shardId) != machine,
+                5000);
         assertThat(hasResigned).isTrue();
         isFaultActive = false;
         scenario.finishAndCheck();
@@ -55,7 +58,8 @@ class CongestedLinkTest {
                 return true;
             }
             long nowMicros = scenario.scheduler.getNowNanos() / 1000;
-            long endMicros = Math.max(nowMicros, queueEndsMicros.getOrDefault(link, 0L)) + 1000L * frame.length() / LINK_BYTES_PER_MS;
+            long endMicros = Math.max(nowMicros, queueEndsMicros.getOrDefault(link, 0L))
+                    + 1000L * frame.length() / LINK_BYTES_PER_MS;
             queueEndsMicros.put(link, endMicros);
             scenario.scheduler.scheduleMicros(endMicros - nowMicros, delivery);
             return false;

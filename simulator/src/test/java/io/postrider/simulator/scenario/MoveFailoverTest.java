@@ -10,9 +10,11 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +38,7 @@ class MoveFailoverTest {
     void callFailsInsteadOfMovingToAnotherMachineOfTheSite() {
         var _ = scenario.runAtStep(
                 "Depart", () -> scenario.getLeaderMachine(findReservingShard()).kill());
-        Target site = Target.ofSite(scenario.getMachine(1).getSite());
+        Target site = splitSite(scenario.getMachine(1).getSite());
 
         assertThatThrownBy(() -> scenario.cluster.await(scenario.operator.moveMailbox(Selector.of(MAILBOX), site)))
                 .cause()
@@ -67,13 +69,25 @@ class MoveFailoverTest {
             scenario.scheduler.scheduleMs(2000, destination::resume);
             scenario.scheduler.scheduleMs(15_000, () -> destination.getHost().setAddedDiskLatencyMs(0));
         });
-        Target site = Target.ofSite(scenario.getMachine(1).getSite());
+        Target site = splitSite(scenario.getMachine(1).getSite());
 
         OperationResult.Located result = scenario.cluster
                 .await(scenario.operator.moveMailbox(Selector.of(MAILBOX), site))
                 .get(MAILBOX);
 
         assertThat(site.matchesNode(result.node())).isTrue();
+    }
+
+    /** The site's other machine then lacks the reservation, so it cannot succeed the destination's leader. */
+    private Target splitSite(String site) {
+        List<Host> hosts = scenario.cluster.getMachines().stream()
+                .filter(machine -> machine.getSite().equals(site))
+                .map(SimulatedMachine::getHost)
+                .toList();
+        hosts.getFirst().blockFramesTo(hosts.getLast());
+        hosts.getLast().blockFramesTo(hosts.getFirst());
+        scenario.scheduler.scheduleMs(3000, scenario.cluster.getNetwork()::healPartitions);
+        return Target.ofSite(site);
     }
 
     private int findReservingShard() {

@@ -214,7 +214,8 @@ public final class AppendServer {
     private long getMaxPendingBytes() {
         long lagBytes = leadership.log.getFollowerLagBytes();
         long byteCount = lagBytes > IGNORED_FOLLOWER_LAG_BYTES ? MAX_PENDING_BYTES : MAX_FOLLOWER_LAG_BYTES - lagBytes;
-        return Math.clamp(Math.min(byteCount, leadership.log.getCongestionLimitBytes()), MIN_PENDING_BYTES, MAX_PENDING_BYTES);
+        return Math.clamp(
+                Math.min(byteCount, leadership.log.getCongestionLimitBytes()), MIN_PENDING_BYTES, MAX_PENDING_BYTES);
     }
 
     private static boolean hasMailbox(Slice runs, LongPredicate condition) {
