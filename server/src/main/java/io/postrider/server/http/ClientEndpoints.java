@@ -1,7 +1,6 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
@@ -10,47 +9,27 @@ import io.postrider.protocol.rpc.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Lets an HTTP client answer the queries that precede the expiration of timers. */
 final class ClientEndpoints {
     private final Gateway gateway;
+    private final ClientHandles clients;
 
     record Queries(List<Query> queries) {}
 
     record Query(long id, List<String> channelIds) {}
 
-    ClientEndpoints(Gateway gateway) {
+    ClientEndpoints(Gateway gateway, ClientHandles clients) {
+        this.clients = clients;
         this.gateway = gateway;
-    }
-
-    static String formatClientId(int shardId, long key) {
-        return shardId + "." + Long.toHexString(key);
     }
 
     static String formatChannelId(ChannelKey key) {
         return key.mailboxId() + "." + key.channelId();
     }
 
-    static @Nullable ClientId parseOptionalClientId(Parameters parameters) {
-        return parameters.contains("clientId") ? parseClientId(parameters) : null;
-    }
-
-    private static ClientId parseClientId(Parameters parameters) {
-        String[] parts = parameters.getText("clientId").split("\\.", 2);
-        try {
-            int shardId = Integer.parseInt(parts[0]);
-            if (parts.length == 2 && ShardIds.isDataShard(shardId)) {
-                return new ClientId(shardId, Long.parseUnsignedLong(parts[1], 16), false);
-            }
-        } catch (NumberFormatException _) {
-            // Reported like a missing part.
-        }
-        throw Parameters.createInvalidArgument("clientId is not a value that POST /v1/channels returned");
-    }
-
     CompletableFuture<Queries> pollQueries(Parameters parameters) {
-        ClientId client = parseClientId(parameters);
+        ClientId client = clients.parseClientId(parameters);
         List<DataRequest.SequenceAnswer> answers = parameters.getItems("answers").stream()
                 .map(ClientEndpoints::parseAnswer)
                 .toList();
@@ -58,20 +37,21 @@ final class ClientEndpoints {
     }
 
     CompletableFuture<Queries> closeClient(Parameters parameters) {
-        ClientId client = parseClientId(parameters);
+        ClientId client = clients.parseClientId(parameters);
         return callShard("closeClient", parameters, client, new DataRequest.CloseClient(client.key()));
     }
 
     private static DataRequest.SequenceAnswer parseAnswer(Parameters answer) {
+        JsonNode array = answer.body().path("sequences");
+        if (!array.isArray()) {
+            throw Parameters.createInvalidArgument("sequences must be an array");
+        }
         List<Long> sequences = new ArrayList<>();
-        for (JsonNode sequence : answer.body().path("sequences")) {
+        for (JsonNode sequence : array) {
             if (!sequence.isIntegralNumber() || !sequence.canConvertToLong() || sequence.longValue() < 0) {
                 throw Parameters.createInvalidArgument("sequences must be integers from 0");
             }
             sequences.add(sequence.longValue());
-        }
-        if (sequences.isEmpty()) {
-            throw Parameters.createInvalidArgument("sequences must have an element for each channel of the query");
         }
         return new DataRequest.SequenceAnswer(answer.getInteger("id", 0, Parameters.MAX_INTEGER), sequences);
     }

@@ -50,12 +50,13 @@ final class Routes {
         nodes = gateway.getNodes();
         clock = gateway.getClock();
         addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> nodes.listNodes()::join);
-        SendingEndpoints sending = new SendingEndpoints(gateway, new TokenSigner(cluster), maxRequestBytes);
+        TokenSigner signer = new TokenSigner(cluster);
+        SendingEndpoints sending = new SendingEndpoints(gateway, signer, maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
         addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
         addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
 
-        ClientEndpoints clients = new ClientEndpoints(gateway);
+        ClientEndpoints clients = new ClientEndpoints(gateway, new ClientHandles(signer));
         addRoute("POST", "/v1/clients/queries", Access.DEVICE, parameters -> clients.pollQueries(parameters)::join);
         addRoute("DELETE", "/v1/clients", Access.DEVICE, parameters -> clients.closeClient(parameters)::join);
 

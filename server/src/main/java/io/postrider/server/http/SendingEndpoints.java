@@ -35,6 +35,7 @@ import java.util.function.LongConsumer;
 final class SendingEndpoints {
     private final Gateway gateway;
     private final TokenSigner signer;
+    private final ClientHandles clients;
     private final int maxRequestBytes;
 
     /** The highest generation that each directory shard has given to this node. Only the gateway's loop uses it. */
@@ -47,6 +48,7 @@ final class SendingEndpoints {
     SendingEndpoints(Gateway gateway, TokenSigner signer, int maxRequestBytes) {
         this.gateway = gateway;
         this.signer = signer;
+        clients = new ClientHandles(signer);
         this.maxRequestBytes = maxRequestBytes;
     }
 
@@ -66,7 +68,7 @@ final class SendingEndpoints {
         Arguments.throwIfFailed(DeviceAccess.checkSend(principal, mailbox));
         String site = parameters.getText("site", "").isEmpty() ? "" : gateway.getName(parameters, "site");
         long givenGeneration = parameters.getInteger("generation", 1, Parameters.MAX_INTEGER, 0);
-        ClientId client = ClientEndpoints.parseOptionalClientId(parameters);
+        ClientId client = clients.parseOptionalClientId(parameters);
         return gateway.runCall("openChannel", parameters.getCallOptions(), call -> {
             LongConsumer open = generation -> {
                 Operation operation = new Operation.OpenChannel(
@@ -82,7 +84,7 @@ final class SendingEndpoints {
                             state.lastSequence(),
                             generation,
                             ClientEndpoints.formatChannelId(new ChannelKey(mailboxId, state.channelId())),
-                            createClientId(mailbox)));
+                            createClientId(mailbox, principal)));
                 });
             };
             if (givenGeneration == 0) {
@@ -111,7 +113,7 @@ final class SendingEndpoints {
                 parameters.principal().token() == null || handle.isSignedFor(signer, parameters.principal());
         long firstSequence = parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER);
         List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
-        ClientId client = ClientEndpoints.parseOptionalClientId(parameters);
+        ClientId client = clients.parseOptionalClientId(parameters);
         Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
         return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
             AppendCall append = new AppendCall(
@@ -140,11 +142,11 @@ final class SendingEndpoints {
     }
 
     /** The call that has opened a channel to {@code mailbox} has cached its location. */
-    private String createClientId(String mailbox) {
+    private String createClientId(String mailbox, Principal principal) {
         Router router = gateway.getRouter();
-        return ClientEndpoints.formatClientId(
+        return clients.formatClientId(
                 router.findCachedShardId(mailbox).orElse(ShardIds.FIRST_DATA_SHARD),
-                router.getLoop().getRandom().nextLong());
+                router.getLoop().getRandom().nextLong(), principal);
     }
 
     /** Returns the silences by the sequence that ended them, or none if their times are unknown. */

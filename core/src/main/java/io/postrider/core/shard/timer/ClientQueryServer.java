@@ -1,5 +1,7 @@
 package io.postrider.core.shard.timer;
 
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -61,8 +63,18 @@ public final class ClientQueryServer {
     public void onPoll(DataRequest.PollQueries request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
         for (DataRequest.SequenceAnswer answer : request.answers()) {
-            Query query = client.queries.remove(answer.queryId());
+            Query query = client.queries.get(answer.queryId());
             if (query != null) {
+                int channelCount = query.content().channels().size();
+                // An owner would take a missing sequence for a client that is gone, and raise its alarm.
+                if (answer.sequences().size() != channelCount) {
+                    responder.accept(new Failure(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "the answer to query " + answer.queryId() + " has " + answer.sequences().size()
+                                    + " sequences; expected " + channelCount));
+                    return;
+                }
+                client.queries.remove(answer.queryId());
                 query.responder().accept(new DataResponse.ClientSequences(answer.sequences()));
             }
         }

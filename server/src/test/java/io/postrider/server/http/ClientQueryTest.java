@@ -1,0 +1,104 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.postrider.client.PostriderClient;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.server.http.TestCluster.Result;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends bad input to the endpoints through which HTTP clients answer the queries of timers. */
+@ExtendWith(TestCluster.Resolver.class)
+class ClientQueryTest {
+    private final TestCluster cluster;
+    private final String mailbox = "query/" + UUID.randomUUID();
+    private final String clientId;
+    private final String message;
+
+    ClientQueryTest(TestCluster cluster) throws Exception {
+        this.cluster = cluster;
+        cluster.client.createMailbox(mailbox).join();
+        Result opened = callAsDevice("POST /v1/channels?sender=rig&mailbox=" + mailbox, "");
+        clientId = opened.readField("/clientId").asText();
+        message = "{\"firstSequence\": 1, \"bodies\": [1], \"channel\": " + opened.readField("/channel") + "}";
+    }
+
+    @Test
+    void onlyAnIdOfThisClusterAndTokenIsAccepted() throws Exception {
+        String signature = clientId.substring(clientId.lastIndexOf('.'));
+        for (String requestLine : List.of(
+                "POST /v1/clients/queries?",
+                "DELETE /v1/clients?",
+                "POST /v1/messages?",
+                "POST /v1/channels?sender=other&mailbox=" + mailbox + "&")) {
+            String request = requestLine + "timeoutMs=2000&clientId=";
+            for (String text : List.of("", "..", "9", "9.1", "4000.1", "4000.1" + signature, "9.-1.a", "0" + clientId)) {
+                assertRefused(callAsDevice(request + text, message), "clientId is not");
+            }
+            assertRefused(cluster.sendRequest(0, cluster.file.token(), request + clientId, message), "clientId is not");
+            assertThat(callAsDevice(request + clientId, message).status()).isEqualTo(200);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {}                                                | answers must be an array
+            [7]                                               | sequences must be an array
+            [{"id": 1}]                                       | sequences must be an array
+            [{"id": 1, "sequences": {"a": 1}}]                | sequences must be an array
+            [{"id": 1, "sequences": [-1]}]                    | integers from 0
+            [{"id": 1, "sequences": [1.5]}]                   | integers from 0
+            [{"id": 1, "sequences": ["1"]}]                   | integers from 0
+            [{"id": 1, "sequences": [99999999999999999999]}]  | integers from 0
+            [{"sequences": [1]}]                              | id is required
+            [{"id": -1, "sequences": [1]}]                    | id is
+            [{"id": [], "sequences": [1]}]                    | id is
+            """)
+    void malformedAnswerIsRefusedByName(String answers, String expectedText) throws Exception {
+        assertRefused(pollQueries(answers), expectedText);
+    }
+
+    @Test
+    @Timeout(120)
+    void answerWithAnotherNumberOfSequencesLeavesItsQueryOpen() throws Exception {
+        String source = "{ onMessage(message, ctx) { ctx.setTimer('silence', 1000); }, onTimer() {} }";
+        cluster.client
+                .attachGroup(Selector.of(mailbox), PostriderClient.defineGroup("watchdog", source))
+                .join();
+        pollQueries("[]");
+        callAsDevice("POST /v1/messages?clientId=" + clientId, message);
+        JsonNode queries;
+        do {
+            queries = pollQueries("[]").readField("/queries");
+        } while (queries.isEmpty());
+        String answer = "[{\"id\": " + queries.at("/0/id") + ", \"sequences\": ";
+
+        assertRefused(pollQueries(answer + "[]}]"), "has 0 sequences; expected 1");
+        assertRefused(pollQueries(answer + "[1, 1]}]"), "has 2 sequences; expected 1");
+
+        assertThat(pollQueries("[{\"id\": 0, \"sequences\": [1]}]").readField("/queries"))
+                .isEqualTo(queries);
+        assertThat(pollQueries(answer + "[1]}]").readField("/queries")).isEmpty();
+    }
+
+    private Result pollQueries(String answers) throws Exception {
+        return callAsDevice("POST /v1/clients/queries?clientId=" + clientId, "{\"answers\": " + answers + "}");
+    }
+
+    private Result callAsDevice(String requestLine, String body) throws Exception {
+        return cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, body);
+    }
+
+    private static void assertRefused(Result result, String expectedText) {
+        assertThat(result.text()).contains("INVALID_ARGUMENT", expectedText);
+        assertThat(result.status()).isEqualTo(400);
+    }
+}
