@@ -50,6 +50,10 @@ sealed class TreeDecoder permits GraphDecoder {
         return new TreeDecoder(reader, new KeyIdentity()).readValue(0);
     }
 
+    boolean hasRepetitions() {
+        return referencedBytes > 0;
+    }
+
     boolean isCyclic() {
         return isCyclic;
     }

@@ -28,9 +28,15 @@ final class ValueToJson {
     /** The elements of {@code $graph}, or null for the nested form. */
     private @Nullable List<Object> graphNodes;
 
+    /** Set for an acyclic value with references, whose repetitions then share their nodes and need no heap. */
+    private @Nullable IdentityHashMap<Object, Subtree> subtrees;
+
     private int encodedBytes;
     private long binaryBytes;
     private int depth;
+    private int maxDepth;
+
+    private record Subtree(JsonNode node, int height) {}
 
     JsonNode decode(Slice encoded) {
         encodedBytes = encoded.length();
@@ -39,6 +45,7 @@ final class ValueToJson {
         Object value = decoder.readValue(0);
         reader.requireEnd();
         containerIndexes = decoder.isCyclic() ? new IdentityHashMap<>() : null;
+        subtrees = decoder.hasRepetitions() && !decoder.isCyclic() ? new IdentityHashMap<>() : null;
         return convertValue(value);
     }
 
@@ -77,7 +84,30 @@ final class ValueToJson {
             binaryBytes += content.length;
             TreeDecoder.checkExpansion(binaryBytes, encodedBytes);
         }
-        return convertContent(value);
+        return value != null && subtrees != null && (isContainer || isBinary)
+                ? convertOnce(value, subtrees)
+                : convertContent(value);
+    }
+
+    private JsonNode convertOnce(Object value, IdentityHashMap<Object, Subtree> converted) {
+        Subtree subtree = converted.get(value);
+        if (subtree == null) {
+            int outerMaxDepth = maxDepth;
+            maxDepth = depth;
+            JsonNode node = convertContent(value);
+            subtree = new Subtree(node, maxDepth - depth);
+            converted.put(value, subtree);
+            maxDepth = outerMaxDepth;
+        }
+        recordDepth(depth + subtree.height());
+        return subtree.node();
+    }
+
+    private void recordDepth(int reachedDepth) {
+        if (reachedDepth > Values.MAX_DEPTH) {
+            throw new MalformedDataException("references expand to a nesting depth of more than " + Values.MAX_DEPTH);
+        }
+        maxDepth = Math.max(maxDepth, reachedDepth);
     }
 
     private JsonNode convertContent(@Nullable Object value) {
@@ -105,9 +135,7 @@ final class ValueToJson {
     }
 
     private JsonNode convertContainer(Object value) {
-        if (++depth > Values.MAX_DEPTH) {
-            throw new MalformedDataException("references expand to a nesting depth of more than " + Values.MAX_DEPTH);
-        }
+        recordDepth(++depth);
         JsonNode node = switch (value) {
             case ValueError error -> NODES.objectNode().set("$error", convertProperties(error.properties()));
             case List<?> elements -> convertElements(elements);

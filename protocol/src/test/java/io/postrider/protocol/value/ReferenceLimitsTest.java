@@ -73,6 +73,13 @@ class ReferenceLimitsTest {
     }
 
     @Test
+    void repetitionsInJsonShareTheirNodes() {
+        writeChain(3);
+        JsonNode json = JsonValues.toJson(output.toSlice());
+        assertThat(json.at("/2/0")).isSameAs(json.at("/1"));
+    }
+
+    @Test
     void circularListOfPagesIsRefused() {
         Map<String, byte[]> pages = Map.of(
                 "0", HexFormat.of().parseHex("1600000000010101001701"),

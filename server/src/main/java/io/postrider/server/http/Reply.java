@@ -18,8 +18,12 @@ record Reply(int status, String contentType, byte[] content, Map<String, String>
     }
 
     static Reply ofJson(int status, Object value) {
+        return new Reply(status, "application/json", encodeJson(value));
+    }
+
+    static byte[] encodeJson(Object value) {
         try {
-            return new Reply(status, "application/json", MAPPER.writeValueAsBytes(value));
+            return MAPPER.writeValueAsBytes(value);
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException(exception);
         }

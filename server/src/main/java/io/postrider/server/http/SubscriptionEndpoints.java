@@ -1,5 +1,7 @@
 package io.postrider.server.http;
 
+import java.nio.charset.StandardCharsets;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.protocol.calls.Arguments;
@@ -28,6 +30,9 @@ import java.util.function.Supplier;
 final class SubscriptionEndpoints {
     private static final int PAGE_BYTES = 512 << 10;
 
+    /** References let a body of 100 bytes expand to 16 MiB, so the stored size does not bound a response. */
+    private static final int PAGE_JSON_BYTES = 8 * PAGE_BYTES;
+
     private static final long MIN_WAIT_MS = 20;
 
     private final Gateway gateway;
@@ -36,7 +41,7 @@ final class SubscriptionEndpoints {
 
     record Page(List<JsonMessage> messages, long nextOffset) {}
 
-    record JsonMessage(long offset, String sender, long sequence, long acceptedAtMs, JsonNode body) {}
+    record JsonMessage(long offset, String sender, long sequence, long acceptedAtMs, @JsonRawValue String body) {}
 
     private record Key(String mailbox, long mailboxId, String name) {}
 
@@ -114,14 +119,20 @@ final class SubscriptionEndpoints {
 
     private static Page convertPage(OperationResult.Messages page) {
         List<JsonMessage> messages = new ArrayList<>();
+        long jsonBytes = 0;
         for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {
             Message message = Message.readRecord(reader.readLong(), reader);
+            if (jsonBytes >= PAGE_JSON_BYTES) {
+                return new Page(messages, message.offset());
+            }
+            byte[] body = Reply.encodeJson(convertBody(message));
+            jsonBytes += body.length;
             messages.add(new JsonMessage(
                     message.offset(),
                     message.sender(),
                     message.sequence(),
                     message.acceptedAtMs(),
-                    convertBody(message)));
+                    new String(body, StandardCharsets.UTF_8)));
         }
         return new Page(messages, page.nextOffset());
     }

@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,6 +101,27 @@ class HttpApiTest {
                         ""),
                 413,
                 "LIMIT_EXCEEDED");
+    }
+
+    @Test
+    void pageEndsOnceItsBodiesHaveExpandedToSeveralMegabytes() throws Exception {
+        cluster.client.createMailbox("http/repeated").join();
+        String key = "?mailbox=http/repeated&name=reader";
+        callAsDevice("POST /v1/subscriptions" + key, "");
+        String repeated = "[]";
+        for (int index = 19; index >= 0; index--) {
+            repeated = "[" + repeated + ", {\"$ref\": " + (index + 1) + "}]";
+        }
+        String channel = openChannel("http/repeated").readField("/channel").asText();
+        String bodies = "\"\\ud800é😀\"" + ("," + repeated).repeat(2000);
+        assertThat(sendBodies(0, channel, 1, bodies).status()).isEqualTo(200);
+
+        Result page = callAsDevice("GET /v1/subscriptions/messages" + key + "&waitMs=20000", "");
+
+        JsonNode json = page.readField("");
+        assertThat(json.at("/messages").findValuesAsText("offset")).containsExactly("0", "1");
+        assertThat(json.at("/messages/0/body").asText()).isEqualTo("\ud800é😀");
+        assertThat(json.at("/nextOffset").asLong()).isEqualTo(2);
     }
 
     @Test
