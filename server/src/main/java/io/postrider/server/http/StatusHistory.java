@@ -68,6 +68,8 @@ final class StatusHistory {
             Map<String, Float> p99Ms = new TreeMap<>();
             stages.values().removeIf(stage -> stage.countSamples() == 0);
             stages.forEach((label, stage) -> p99Ms.put(label, (float) stage.interpolateQuantileMs(0.99)));
+            // The charts search their times, which a step of the wall clock must not leave unsorted.
+            samples.removeIf(sample -> sample.timeMs() >= timeMs);
             samples.add(new Sample(
                     timeMs,
                     ratesByNode.values().stream()

@@ -24,7 +24,25 @@ class StatusHistoryTest {
         assertThat(samples.getLast().p99Ms()).isEmpty();
     }
 
+    @Test
+    void timesAscendAfterTheWallClockIsSetBack() {
+        long nowNanos = 0;
+        for (long timeMs : List.of(0, 2000, 4000, 6000, 4000, 5000)) {
+            history.addStatus(createStatus(0, List.of()), timeMs, nowNanos);
+            nowNanos += TimeUnit.SECONDS.toNanos(2);
+        }
+
+        assertThat(history.listSamples()).extracting(StatusHistory.Sample::timeMs).containsExactly(2000L, 4000L, 5000L);
+    }
+
     private void addTotals(int second, long messageCount, List<Long> bucketCounts) {
+        history.addStatus(
+                createStatus(messageCount, bucketCounts),
+                TimeUnit.SECONDS.toMillis(second),
+                TimeUnit.SECONDS.toNanos(second));
+    }
+
+    private static ClusterStatus createStatus(long messageCount, List<Long> bucketCounts) {
         ShardReport.Totals totals = new ShardReport.Totals(
                 messageCount,
                 0,
@@ -36,9 +54,6 @@ class StatusHistoryTest {
                 0);
         ShardReport report = new ShardReport(
                 9, 1, 0, 0, 0, 0, 0, false, totals, List.of(), List.of(), List.of(), List.of(), List.of());
-        history.addStatus(
-                new ClusterStatus(List.of(), true, List.of(), List.of(), List.of(report)),
-                TimeUnit.SECONDS.toMillis(second),
-                TimeUnit.SECONDS.toNanos(second));
+        return new ClusterStatus(List.of(), true, List.of(), List.of(), List.of(report));
     }
 }
