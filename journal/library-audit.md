@@ -129,13 +129,39 @@ Jazzer ran after the other fixes, and found only the last. Its inputs had at mos
 
 `RandomRequestTest` passed 40 seeds of 4,000 requests from a device and an operator, sent directly and through relays.
 
+## Seventh reading: the remaining libraries and decoders
+
+| Library | Read | Result |
+|---|---|---|
+| V8 15.9 | Javet's `V8Flags`; excerpts of `flag-definitions.h`, `flags.cc` and `heap.cc` from earlier versions | An unknown flag makes V8 print an error and ignore the later ones. The library contains the names of all seven, and workers print no such error. Javet adds `--use-strict`, which the manual promises anyway. |
+| V8's immutable `ArrayBuffer`, which is experimental | Only tested | None of 29 ways to write changed a constant, also after 400,000 calls on a mutable array (`ImmutableBufferTest`). |
+| uPlot 1.6.30 | `setData`, the ranges of scales and the legend's values in `uPlot.esm.js` | Null ranges and values are handled, and it writes no HTML. One mismatch: it searches the times by bisection, but they came from the wall clock. Samples from before a step back are now dropped. |
+| Playwright | The documentation of `Clock`; the repository had no sources | `install` does not pause time, so refreshes also occur by themselves. No assertion depends on their absence. |
+| Guava 33.8 | `jdeps` on Closure's parser | Only the parser uses it: `Preconditions`, `Splitter`, `Strings` and collections, which all resolve. Its source was not read. |
+
+| Finding | Fix | Test |
+|---|---|---|
+| HTTP accepted a `clientId` with any shard. Timers would wait 10 minutes for one that does not exist, and the gateway kept a route for each. | The id is signed for the token's name. | `ClientQueryTest` |
+| An answer with too few sequences counted as a client that is gone, so its watchdog could raise a false alarm. | It is refused, and the query stays open. | The same |
+| The limit on expansion applied to each body of a page. 2,000 bodies of 100 bytes stood for 10 GB of JSON, and its tree was built in the node's heap. | Repetitions share their nodes, and a page ends after 4 MiB of JSON. | `HttpApiTest`, `ReferenceLimitsTest` |
+
+Reading found all three. The seeded tests ran after the fixes:
+
+| Test | Inputs | Result |
+|---|---|---|
+| `RandomHttpRequestTest`: mutated requests to 12 endpoints, and mutated signed tokens | 12,000 | No `INTERNAL`, and no accepted token |
+| `BindingFuzzTest`: mutated briefcases, pages and bodies in V8 | 3,000 | Each run ended, and the next valid one committed. |
+| The same: generated source text for `projection.js`, which `escape-analysis.js` also scans | 1,500 | No hidden read and no exception |
+
+Malformed bodies, which a device can send, always failed with their cause. In a run with larger briefcases, a third of the corrupt pages cost the isolate or
+a timeout. Pages come only from the binding's own encoder, through checksummed logs, so the decoder stays without those checks.
+
 Not covered:
 
-- V8's source and flags, uPlot, Playwright and Guava were not read.
-- The binding's page decoder and request reader were not fuzzed. They run in the worker, on bytes from its node.
-- `TokenSigner` was only read: it checks the signature before it decodes. Requests with the node role were not generated.
+- The binding's request reader was not fuzzed. It runs in the worker, on bytes from its node. No test checks that `escape-analysis.js` flags all that it should.
+- Nodes trust each other. `RandomRequestTest` with the node role did not finish within 290 s.
 - The node trusts the length of a worker's frame, up to 2 GiB, and the briefcase bytes in it.
-- HTTP reports a value that exceeds an expansion limit as `INTERNAL`, with the cause, and fails the whole page of messages.
+- The wire format accepts a client id with any shard. A device can thereby delay its mailbox's timers, as it can with a false answer.
 
 ## Left as it is
 

@@ -101,6 +101,10 @@ public final class TestGroup implements AutoCloseable {
         simulateMove();
     }
 
+    public BriefcaseChange getCommittedBriefcase() {
+        return committed;
+    }
+
     public long getStoredByteCount() {
         return Briefcase.measureChange(committed);
     }

@@ -26,7 +26,8 @@ record ClientHandles(TokenSigner signer) {
         try {
             if (parts.length == 3) {
                 ClientId client = new ClientId(Integer.parseInt(parts[0]), Long.parseUnsignedLong(parts[1], 16), false);
-                if (TokenSigner.areEqual(formatClientId(client.shardId(), client.key(), parameters.principal()), text)) {
+                if (TokenSigner.areEqual(
+                        formatClientId(client.shardId(), client.key(), parameters.principal()), text)) {
                     return client;
                 }
             }

@@ -146,7 +146,8 @@ final class SendingEndpoints {
         Router router = gateway.getRouter();
         return clients.formatClientId(
                 router.findCachedShardId(mailbox).orElse(ShardIds.FIRST_DATA_SHARD),
-                router.getLoop().getRandom().nextLong(), principal);
+                router.getLoop().getRandom().nextLong(),
+                principal);
     }
 
     /** Returns the silences by the sequence that ended them, or none if their times are unknown. */

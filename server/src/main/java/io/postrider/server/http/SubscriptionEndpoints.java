@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
@@ -17,6 +16,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.value.JsonValues;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,12 @@ final class SubscriptionEndpoints {
 
     record Page(List<JsonMessage> messages, long nextOffset) {}
 
-    record JsonMessage(long offset, String sender, long sequence, long acceptedAtMs, @JsonRawValue String body) {}
+    record JsonMessage(
+            long offset,
+            String sender,
+            long sequence,
+            long acceptedAtMs,
+            @JsonRawValue String body) {}
 
     private record Key(String mailbox, long mailboxId, String name) {}
 

@@ -40,7 +40,8 @@ class ClientQueryTest {
                 "POST /v1/messages?",
                 "POST /v1/channels?sender=other&mailbox=" + mailbox + "&")) {
             String request = requestLine + "timeoutMs=2000&clientId=";
-            for (String text : List.of("", "..", "9", "9.1", "4000.1", "4000.1" + signature, "9.-1.a", "0" + clientId)) {
+            for (String text :
+                    List.of("", "..", "9", "9.1", "4000.1", "4000.1" + signature, "9.-1.a", "0" + clientId)) {
                 assertRefused(callAsDevice(request + text, message), "clientId is not");
             }
             assertRefused(cluster.sendRequest(0, cluster.file.token(), request + clientId, message), "clientId is not");

@@ -1,9 +1,9 @@
 package io.postrider.server.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.Selector;

@@ -32,7 +32,9 @@ class StatusHistoryTest {
             nowNanos += TimeUnit.SECONDS.toNanos(2);
         }
 
-        assertThat(history.listSamples()).extracting(StatusHistory.Sample::timeMs).containsExactly(2000L, 4000L, 5000L);
+        assertThat(history.listSamples())
+                .extracting(StatusHistory.Sample::timeMs)
+                .containsExactly(2000L, 4000L, 5000L);
     }
 
     private void addTotals(int second, long messageCount, List<Long> bucketCounts) {

@@ -1,10 +1,10 @@
 package io.postrider.core.shard.timer;
 
-import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,8 +70,8 @@ public final class ClientQueryServer {
                 if (answer.sequences().size() != channelCount) {
                     responder.accept(new Failure(
                             ErrorCode.INVALID_ARGUMENT,
-                            "the answer to query " + answer.queryId() + " has " + answer.sequences().size()
-                                    + " sequences; expected " + channelCount));
+                            "the answer to query " + answer.queryId() + " has "
+                                    + answer.sequences().size() + " sequences; expected " + channelCount));
                     return;
                 }
                 client.queries.remove(answer.queryId());
