@@ -159,7 +159,7 @@ a timeout. Pages come only from the binding's own encoder, through checksummed l
 Not covered:
 
 - The binding's request reader was not fuzzed. It runs in the worker, on bytes from its node. No test checks that `escape-analysis.js` flags all that it should.
-- Nodes trust each other. `RandomRequestTest` with the node role did not finish within 290 s.
+- Nodes trust each other. `RandomRequestTest` with the node role keeps the catalog in `ShardAllocator.createShards`, which has no bound on a joining node's loop count.
 - The node trusts the length of a worker's frame, up to 2 GiB, and the briefcase bytes in it.
 - The wire format accepts a client id with any shard. A device can thereby delay its mailbox's timers, as it can with a false answer.
 
