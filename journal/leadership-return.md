@@ -42,7 +42,7 @@ when it has caught up instead of just after it starts to lead.
 
 ## A cold node on one core
 
-Three nodes were pinned to one core each, on a host that other jobs kept at a load average of 35 to 110. TLS was forced on, and CPU pressure was disabled. The variants of a row
+Three nodes were pinned to one core each, on a host that other jobs kept at a load average of 35 to 110. TLS was forced on, and CPU pressure was disabled. The times omit the `node` command's own JVM. The variants of a row
 ran at the same time on different cores. Each cell has the time from the start to the end of a move, and the highest latency after the return.
 
 | Finding | Change | Load | Before | After |
@@ -52,6 +52,8 @@ ran at the same time on different cores. Each cell has the time from the start t
 | The same, before the last adjustments | | 3,000 mailboxes, 15,000 messages/s | 6.4, 7.0, 6.8 s; 194, 173, 220 ms | 5.1, 5.6, 5.3 s; 266, 271, 70 ms |
 | The compiler got 9% of the core, and half of the loop's time was interpretation. | Nice value 5 instead of 10 after a restart | 9,000 mailboxes | 10.8, 8.5, 10.1 s; 870, 595, 1,504 ms | 4.1, 8.7, 5.2 s; 181, 990, 280 ms |
 | The same | Nice value 0, not chosen | | | 5.1, 6.0, 7.4 s; 157, 408, 1,189 ms |
+| All changes | | 9,000 mailboxes | 13.9, 8.6, 9.0 s; 680, 1,516, 1,257 ms | 3.9, 4.5, 4.6 s; 221, 177, 235 ms |
+| All changes | | 200,000 mailboxes | 17.1 s, 557 ms | 6.6 s, 243 ms |
 
 A third pair of the second row was lost to a pause of the whole host. The gain of the warm-up alone was not measured, and at the small load it shows none.
 
