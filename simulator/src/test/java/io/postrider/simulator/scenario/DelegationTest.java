@@ -43,18 +43,18 @@ class DelegationTest {
     }
 
     @Test
-    void neighborLeadsUntilTheOtherProgramsEnd() {
+    void neighborLeadsUntilTheOwnerHasHeadroom() {
         delegateLeadership();
         assertThat(scenario.cluster.await(scenario.operator.getStatus()).settled())
                 .isTrue();
         scenario.scheduler.runFor(90_000);
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
-        applyLoad(owner, new MachineLoad(20, 0));
+        applyLoad(owner, new MachineLoad(45, 35));
         assertThat(locateMailbox()).isEqualTo(owner.getName());
     }
 
     @ParameterizedTest
-    @CsvSource({"65, 60, 40", "90, 40, 10", "90, 60, 55"})
+    @CsvSource({"70, 60, 20", "90, 40, 10", "90, 60, 70"})
     void ownerKeepsLeadingIfADelegateWouldGainLittle(int busyPercent, int foreignPercent, int neighborPercent) {
         applyLoad(neighbor, new MachineLoad(neighborPercent, 0));
         applyLoad(owner, new MachineLoad(busyPercent, foreignPercent));

@@ -15,16 +15,14 @@ import org.jspecify.annotations.Nullable;
  * A follower costs a fraction of a leader. See journal/delegation.md.
  */
 public final class Delegation {
-    /** Above this load, threads often wait for each other. */
-    private static final int MIN_BUSY_PERCENT = 70;
+    /** Above this load, batches grow. Delegating earlier would take the headroom that hot mailboxes need. */
+    private static final int MIN_BUSY_PERCENT = 75;
 
     /** If the node causes most of the load, a delegate would only be overloaded in its place. */
     private static final int MIN_FOREIGN_PERCENT = 45;
 
-    /** Far enough below {@link #MIN_FOREIGN_PERCENT}, which includes kernel threads that work for the leader. */
-    private static final int RETURN_PERCENT = 30;
-
-    private static final int MIN_GAIN_PERCENT = 10;
+    /** Keeps small changes of the loads from moving the leadership back and forth. */
+    private static final int RETURN_MARGIN_PERCENT = 5;
 
     /** Each change of leader delays the shard's messages. */
     private static final int MIN_DELEGATION_INTERVAL_MS = 60_000;
@@ -48,13 +46,12 @@ public final class Delegation {
 
     /** Returns whether the delegate, whose machine has a load of {@code leaderPercent}, should keep the leadership. */
     public boolean declinesLeadership(int leaderPercent) {
-        int busyPercent = getLoad().busyPercent();
+        int expectedPercent = getLoad().busyPercent() + leaderCostPercent;
         NodeInfo leader = replica.getLeader();
         // After the delegate has failed, a voter at another site may lead.
         isDelegated &= !isClaimed
                 && (leader == null || isAtOwnSite(leader))
-                && busyPercent >= RETURN_PERCENT
-                && leaderPercent <= busyPercent + leaderCostPercent + MIN_GAIN_PERCENT;
+                && expectedPercent + RETURN_MARGIN_PERCENT >= Math.max(MIN_BUSY_PERCENT, leaderPercent);
         return isDelegated;
     }
 
@@ -66,7 +63,7 @@ public final class Delegation {
         }
         return replica.getStatus().followers().stream()
                 .filter(follower -> follower.isCaughtUp()
-                        && follower.cpuPercent() + MIN_GAIN_PERCENT <= getLoad().foreignPercent())
+                        && follower.cpuPercent() + estimateLeaderCostPercent() < getLoad().busyPercent())
                 .sorted(Comparator.comparingInt(Follower::cpuPercent))
                 .map(follower -> loop.getAddresses().resolveNode(follower.node()))
                 .filter(node -> isAtOwnSite(node) && !node.isSecondary())
@@ -79,8 +76,7 @@ public final class Delegation {
         if (!needsDelegate(plan)) {
             return false;
         }
-        MachineLoad load = getLoad();
-        leaderCostPercent = load.busyPercent() - load.foreignPercent();
+leaderCostPercent = estimateLeaderCostPercent();
         delegationAge = new Stopwatch(loop.getRouter().getLoop());
         isDelegated = true;
         return true;
@@ -102,6 +98,12 @@ public final class Delegation {
                 && plan.isReachedBy(
                         replica.getMembership(), loop.getConfig().node().id())
                 && (delegationAge == null || delegationAge.getElapsedMs() >= MIN_DELEGATION_INTERVAL_MS);
+    }
+
+    /** The rest of the node's time is that of its followers. */
+    private int estimateLeaderCostPercent() {
+        MachineLoad load = getLoad();
+        return (load.busyPercent() - load.foreignPercent()) * 2 / 3;
     }
 
     private boolean isAtOwnSite(NodeInfo node) {
