@@ -303,7 +303,10 @@ components:
         generation: { type: integer }
         channelId: { type: string, description: Names the channel in queries. }
         clientId:
-          { type: string, description: An unused id for tokens of this name. A client that answers queries keeps the first that it gets. }
+          {
+            type: string,
+            description: An unused id for tokens of this name. A client that answers queries keeps the first that it gets.,
+          }
     Queries:
       type: object
       required: [queries]

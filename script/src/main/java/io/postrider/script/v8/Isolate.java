@@ -37,7 +37,9 @@ final class Isolate implements AutoCloseable {
             // An unrolled loop that calls only built-ins can ignore a termination for seconds.
             "--no-turboshaft-loop-unrolling",
             // A slice in a briefcase would retain the whole string that it came from.
-            "--no-string-slices");
+            "--no-string-slices",
+            // The single run of type-feedback.js must count.
+            "--no-lazy-feedback-allocation");
 
     private static final int MIN_INPUT_BYTES = 64 << 10;
     private static final int MAX_RETAINED_INPUT_BYTES = 16 << 20;

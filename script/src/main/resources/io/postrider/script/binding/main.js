@@ -10,6 +10,7 @@ import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
 import { runEvent, runExpirations, runMessages } from './runs.js';
 import { resetEncoders, Slot } from './slot.js';
+import { collectTypeFeedback } from './type-feedback.js';
 
 const HEADER_BYTES = 24;
 const TASK_BYTES = 24;
@@ -277,3 +278,4 @@ function readTimerNames(position, count) {
 }
 
 restrictGlobals();
+collectTypeFeedback();

@@ -63,7 +63,8 @@ public final class Delegation {
         }
         return replica.getStatus().followers().stream()
                 .filter(follower -> follower.isCaughtUp()
-                        && follower.cpuPercent() + estimateLeaderCostPercent() < getLoad().busyPercent())
+                        && follower.cpuPercent() + estimateLeaderCostPercent()
+                                < getLoad().busyPercent())
                 .sorted(Comparator.comparingInt(Follower::cpuPercent))
                 .map(follower -> loop.getAddresses().resolveNode(follower.node()))
                 .filter(node -> isAtOwnSite(node) && !node.isSecondary())
@@ -76,7 +77,7 @@ public final class Delegation {
         if (!needsDelegate(plan)) {
             return false;
         }
-leaderCostPercent = estimateLeaderCostPercent();
+        leaderCostPercent = estimateLeaderCostPercent();
         delegationAge = new Stopwatch(loop.getRouter().getLoop());
         isDelegated = true;
         return true;

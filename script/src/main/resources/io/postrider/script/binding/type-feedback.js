@@ -1,0 +1,51 @@
+// The codecs' methods serve several subclasses. Code that V8 has compiled for only some of them is discarded when the first mailbox
+// arrives with a briefcase, and is compiled again under that mailbox's load. See journal/moving-tail.md.
+import { BodyDecoder } from './byte-pool.js';
+import { Decoder } from './decoder.js';
+import { Definition } from './definitions.js';
+import { Encoder } from './encoder.js';
+import { MAX_DEPTH } from './format.js';
+import { MAX_INLINE_BYTES } from './page-encoder.js';
+import { output } from './protocol.js';
+import { Slot } from './slot.js';
+
+const WHOLE_HEADER_BYTES = 5;
+
+/** @param {number} elementCount */
+function createSample(elementCount) {
+  const numbers = Array.from({ length: elementCount }, (_, index) => -(2 ** 30) - index);
+  return { count: 1, time: 2 ** 40, level: 0.5, name: 'name', isSet: true, isClear: false, none: null, numbers };
+}
+
+/** Commits, loads, changes and commits a briefcase. @param {Definition} definition @param {number} elementCount */
+function cycleBriefcase(definition, elementCount) {
+  const source = new Slot(definition, '');
+  source.briefcase = createSample(elementCount);
+  source.isOpen = true;
+  output.reset();
+  source.commitBriefcase();
+  source.closeBriefcase();
+  const input = new BodyDecoder(output.bytes.slice(0, output.position));
+  const slot = new Slot(definition, '');
+  if (source.store === null) slot.encoded = input.bytes.slice(WHOLE_HEADER_BYTES);
+  else slot.loadBriefcase(input);
+  slot.openBriefcase();
+  const { numbers } = slot.briefcase;
+  for (let index = 0; index < numbers.length; index += 7) numbers[index]++;
+  slot.briefcase.count++;
+  slot.commitBriefcase();
+  slot.closeBriefcase();
+}
+
+/** Runs every codec class once, before any is compiled. */
+export function collectTypeFeedback() {
+  const encoder = new Encoder(Number.POSITIVE_INFINITY, MAX_DEPTH);
+  encoder.writeRoot('sample', createSample(2), null);
+  const bytes = encoder.output.bytes.slice(0, encoder.output.position);
+  new Decoder(bytes).decode(0, bytes.length);
+  new BodyDecoder(bytes).decode(0, bytes.length);
+  const definition = new Definition(/** @type {any} */ ({}), bytes, 0, 0);
+  cycleBriefcase(definition, 2);
+  cycleBriefcase(definition, MAX_INLINE_BYTES / 4);
+  output.reset();
+}
