@@ -45,7 +45,7 @@ but it saves less than the threshold did, under which the pass took 0.8%. Why ad
 - A young generation of 1 MiB gained nothing.
 - Shared memory was not built. The socket takes 2.9% of a node and at most 16% of a worker, so it can save under 5%.
 
-## What remains
+## The gap after projection
 
 With the batch limit and projection, but still always predicting, `4f851f5` handled 3.45, 3.80 and 4.15 million messages/s. The release handled
 4.37, 4.30 and 5.21 in alternate runs. The host was busy in the first two pairs. Both used over 11 cores, so the rest is CPU time per message.
@@ -61,6 +61,53 @@ about two thirds of the gap. The remainder is not traced.
 
 On 12 cores that the nodes shared with the generator, offered 4 million messages/s, `1388aa2` handled 2.01, 2.39 and 2.45 million. The release handled
 2.91, 2.67 and 2.92 in alternate runs. Per CPU second that is 349,000 to 395,000 against 415,000 to 434,000. Other jobs used the same disk.
+
+## Lost code, cache lines and codecs
+
+The figures are CPU milliseconds of all three nodes or workers in 8 s of `peer --rate 3000000`, from one profile each. The nodes shared 12 cores
+with the generator, and their data was on tmpfs. Other jobs used the machine's memory, so stages that no change touched varied by 5 to 14%.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| A worker holds its isolate's lock (`1e618120`) | Workers | 8,600, 8,700 | 6,500; 8,700 in a later run with smaller batches |
+| A mailbox's hot fields are adjacent, and prefetching reads all their lines (`353f48cc`) | Applying messages | 8,450 | 7,520 |
+| The same | Queueing groups | 1,740 | 1,320 |
+| Components' codecs are constants (`0da21543`) | Encoding and decoding entries | 1,660 | 1,370 |
+| That, and small mailboxes go straight into a chunk (`968fe82e`) | Snapshots | 5,990 | 5,100 |
+| Requests leave in buffers of 256 KiB (`9c1b8f6e`) | Sending batches | 1,540 | 1,300 |
+| Prefetching for results | Reading results | 600 | 490 |
+| One store for each variable-length integer, and prefetching of the right fields | Snapshots | 5,480 | 4,840 |
+| Prefetching for silences, and one bulk copy for each message | | | Within the noise |
+
+Without an explicit lock, Javet takes V8's lock for each call. With `--trace-opt`, 5 of 12 isolates never installed a compilation of `runTask`,
+and a sixth installed none of 22. With the lock held, all 12 did. We infer that releasing the lock discards the interrupt that installs code.
+
+At `6c7fa955`, two alternating pairs gave 402,000 and 386,000 messages per CPU second, against 374,000 and 366,000 at `4649a677`.
+`campaign --rate 1200000` gave 151,000 to 175,000 in six runs at `6c7fa955` or `69981264`, against 146,000 to 157,000 in five. A sixth run of `4649a677`
+fell 16 s behind, which is not traced.
+
+| Rejected | Result |
+|---|---|
+| A snapshot after 14 times its size instead of 5, meant to skip every second checkpoint | 4.12, 5.03 and 5.20 million/s against 4.51, 5.37 and 5.83, with more idle cores. The longer log probably slowed the disk. |
+| Never predicting | Saves 2,300 and adds 1,400 to apply, so at most 2% |
+| No uncommon traps (`-XX:PerMethodTrapLimit=0`) | The compiler takes about 650 instead of 2,100, and the compiled code about 4% more |
+| No on-stack replacement; huge pages for `malloc` | No gain in one run each |
+| A separate pass for the mailboxes' fields after the lookup | No difference in four pairs |
+
+The profile of a lookup fits 13 ns for each cache line, and a message causes about two lookups of six lines. The handler's first access to its briefcase takes
+2 to 3% of all CPU time. By estimate, shared memory would save 3 to 4%, and a smaller mailbox 1%.
+
+Parity with the release is **not established**. These runs alternated on dedicated machines, and all were exact:
+
+| Commit and method | Million messages/s | Release 0.4.0 | Thousand per CPU second | Release 0.4.0 |
+|---|---|---|---|---|
+| `6c7fa955`, `--rate 7500000 --duration-seconds 15` | 4.51, 5.37, 5.83 | 5.28, 5.39, 5.81 | 391, 474, 532 | 457, 473, 507 |
+| `c7db54d0`, `--initial-rate 4600000 --duration-seconds 6`, in steps of 10% | 4.34, 4.82, 4.82 | 4.34, 5.36, 5.36 | 404, 456, 449 | 408, 465, 462 |
+| `69981264`, as the first row, on a busy host | 3.73, 4.60, 4.64 | 5.49, 4.82, 5.60 | 433, 485, 459 | 484, 516, 535 |
+| The same again; the host was quiet only in the last pair | 1.08, 2.52, 4.55 | 2.15, 2.58, 4.99 | 166, 263, 413 | 275, 298, 462 |
+
+`ProjectionFuzzTest` compares random handlers with and without their projection. It found that a function stored in a body got the projected
+body as `this`. A call of a property now disables the projection, and 2,500 handlers then showed no difference.
 
 ## Kafka Streams
 
