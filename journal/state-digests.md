@@ -27,6 +27,9 @@ time selects. Nothing is added per message. A sample takes 0.24 ms with 2,000 ma
 because a restart from a later snapshot could not compute them again. `recover` keeps the longest log among the replicas that a majority of the
 reachable ones confirms, and leaves the shard stopped if there is none. Two of three voters hold every committed entry.
 
+The history first kept every digest. After a step of the wall clock, an idle shard can sweep a bucket twice in one entry. If the second sweep
+removed a channel, the two digests contradicted each other and all replicas stopped. The history now keeps one per entry and bucket.
+
 ## Limits
 
 - A shard samples about 4 MiB a minute, and each item counts as at least 256 bytes. One changed byte in 1 GiB is found after four hours on average.

@@ -16,7 +16,9 @@ final class DigestHistory {
     /** Kept apart, because a replica that catches up may apply many more entries before it stops. */
     private @Nullable StateDigest disputed;
 
+    /** One entry can hash a bucket twice. Only its last digest counts, because the first would contradict it. */
     void addDigest(StateDigest digest) {
+        digests.removeIf(digest::isComparableTo);
         if (digests.size() == MAX_DIGEST_COUNT) {
             digests.removeLast();
         }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** A simulated cluster with an operator, and mailboxes whose acknowledged messages can be verified. */
 final class ClusterFixture {
@@ -160,19 +161,26 @@ final class ClusterFixture {
             String name = machine.getName();
             await(getOperator().createMailbox(name, Target.ofMachine(name)));
             acknowledgedSequences.put(name, 0L);
-            channels.put(name, sender.openChannel(name, new ClusterAccess.ChannelListener() {
-                @Override
-                public void onAcknowledged(long sequence) {
-                    acknowledgedSequences.put(name, sequence);
-                }
-
-                @Override
-                public void onFailed(Failure failure, boolean inDoubt) {
-                    throw new AssertionError(failure);
-                }
-            }));
+            channels.put(
+                    name,
+                    sender.openChannel(name, createListener(sequence -> acknowledgedSequences.put(name, sequence))));
         }
         sendToMailboxes();
+    }
+
+    /** Returns a listener that fails the test if its channel fails. */
+    static ClusterAccess.ChannelListener createListener(LongConsumer acknowledgementListener) {
+        return new ClusterAccess.ChannelListener() {
+            @Override
+            public void onAcknowledged(long sequence) {
+                acknowledgementListener.accept(sequence);
+            }
+
+            @Override
+            public void onFailed(Failure failure, boolean inDoubt) {
+                throw new AssertionError(failure);
+            }
+        };
     }
 
     void sendToMailboxes() {

@@ -6,12 +6,16 @@ import io.postrider.core.catalog.CatalogCommand;
 import io.postrider.core.directory.DirectoryCommand;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
+import io.postrider.core.state.Sweeper;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
@@ -79,6 +83,31 @@ class StateDivergenceTest {
         fixture.getMachine(2).start();
         fixture.runFor(10_000);
         assertThat(recoverShards()).contains(location.shardId());
+    }
+
+    /** The step skips buckets, so an idle shard's entry of 16 sweeps has other buckets twice. */
+    @Test
+    void clockStepDoesNotStopAnIdleShard() {
+        fixture.runFor(70_000);
+        SenderSession sender =
+                SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "");
+        for (int index = 0; index < 4 * Sweeper.BUCKET_COUNT; index++) {
+            String name = "idle-" + index;
+            fixture.await(fixture.getOperator().createMailbox(name, Target.ofMachine(MAILBOX)));
+            sender.openChannel(name, ClusterFixture.createListener(_ -> {})).send(Values.encode("reading"));
+        }
+        fixture.runFor(1000);
+        // The second sweep removes a closed channel, so it has another hash than the first.
+        sender.close(() -> {});
+        fixture.runFor(10_000);
+        fixture.getMachine(0).getHost().setWallClockOffsetMs(5000);
+
+        fixture.runFor(DETECTION_MS);
+
+        assertThat(fixture.cluster.groupReplicasByShard().values().stream().flatMap(List::stream))
+                .allSatisfy(
+                        replica -> assertThat(replica.getReplica().getStatus().waitReason())
+                                .isNull());
     }
 
     private void corruptMailbox(int machineIndex) {
