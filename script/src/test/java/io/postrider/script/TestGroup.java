@@ -2,6 +2,8 @@ package io.postrider.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
@@ -19,6 +21,8 @@ import java.util.List;
 
 /** One attached group on its own worker, with the committed state that a shard would keep. */
 public final class TestGroup implements AutoCloseable {
+    private static final Pattern TYPED_ARRAY = Pattern.compile("\\dArray\\(");
+
     private final HandlerWorker worker;
     private GroupDefinition definition;
     private BriefcaseChange committed;
@@ -101,6 +105,10 @@ public final class TestGroup implements AutoCloseable {
         simulateMove();
     }
 
+    private boolean mayRepeatRuns() {
+        return TYPED_ARRAY.matcher(new String(definition.code().content(), StandardCharsets.UTF_8)).find();
+    }
+
     public BriefcaseChange getCommittedBriefcase() {
         return committed;
     }
@@ -139,7 +147,7 @@ public final class TestGroup implements AutoCloseable {
         }
         assertThat(batch.results).hasSize(1);
         TaskResult result = batch.results.getFirst();
-        if (result instanceof TaskResult.Evicted && evictionCount++ == 0) {
+        if (result instanceof TaskResult.Evicted && mayRepeatRuns() && evictionCount++ == 0) {
             batch.results.clear();
             batch.loads.clear();
             loaded = false;

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerIsolationTest {
     /** Two crashes until the worker announces its tasks, and three until one fails. */
-    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final int MAX_JAVA_ATTEMPT_COUNT = 5;
 
     private static final GroupDefinition COUNTER =
             Fixtures.defineGroup("{ onMessage(message, ctx) { ctx.briefcase++; } }");
@@ -133,7 +133,6 @@ class WorkerIsolationTest {
         Fixtures.LOOP.execute(worker::close);
     }
 
-    /** The shared process may be replaced at any time after an earlier test's run. */
     private static GroupDefinition defineJavaGroup(String statement) {
         return JavaHandlerTest.defineSource("""
                 import io.postrider.protocol.handler.*;
@@ -143,12 +142,13 @@ class WorkerIsolationTest {
                 }""".formatted(statement), 60_000);
     }
 
+    /** The shared process may be replaced at any time after an earlier test's run. */
     private static TaskResult runUntilNotEvicted(HandlerWorker worker, GroupDefinition definition, byte[] body) {
         for (int attemptCount = 1; ; attemptCount++) {
             WorkBatch batch = createBatch(body);
             batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, new BriefcaseChange.Whole(Values.encode(41))));
             Fixtures.runBatch(worker, batch);
-            if (attemptCount == MAX_ATTEMPT_COUNT || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
+            if (attemptCount == (definition.code().language() == GroupCode.Language.JAVASCRIPT ? 3 : MAX_JAVA_ATTEMPT_COUNT) || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
                 return batch.results.getFirst();
             }
         }

@@ -107,7 +107,7 @@ class StaleCatalogTest {
         fixture.runFor(20_000);
 
         assertThat(trustedVoters).hasSize(isCancelled ? 1 : 2);
-        cluster.waitUntil("the recovery ends", recovery::isDone);
+        assertThat(cluster.getScheduler().runUntil(recovery::isDone, 1000)).isTrue();
         assertThat(recovery.state()).isEqualTo(isCancelled ? Future.State.CANCELLED : Future.State.SUCCESS);
     }
 

@@ -55,7 +55,7 @@ class IdleSubscriptionTest {
         scenario.scheduler.runFor(delayMs);
         scenario.getMachine(0).pause();
         stream.sendMessage(20);
-        scenario.waitUntilAnswered(stream);
+        assertThat(scenario.scheduler.runUntil(() -> stream.getUnansweredCount() == 0, 2950)).isTrue();
         scenario.scheduler.runFor(50);
         assertThat(poll.resultNow()).hasSize(1);
     }

@@ -36,7 +36,8 @@ class SerialEntriesTest {
     void messageAndItsCommitShareAnEntry() {
         for (int count = 0; count < MESSAGE_COUNT; count++) {
             scenario.scheduler.runFor(100);
-            long firstIndex = scenario.history.getShadow(rig.shardId).getAppliedIndex();
+            // The leader's probe for isolation, which follows the end of a stream, may still be uncommitted.
+            long firstIndex = scenario.cluster.findLeader(rig.shardId).getReplica().getStatus().lastLogIndex();
             probe.sendMessage(stream);
             scenario.waitUntilAnswered(stream);
             assertThat(rig.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(stream.messages.size());
