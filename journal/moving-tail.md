@@ -55,7 +55,6 @@ The final size limit has not run with this load, and the gains of it, the priori
 
 ## Not tried
 
-- Moving leadership and follower work off the hot sender's machine, whose node takes about 40% of that core.
 - Running JavaScript groups on sample messages before an arrival.
 - Letting timer runs and commits by age join the next handler batch of a stream.
 
@@ -68,3 +67,11 @@ Three runs of 6c70584 on 30 other machines, 60 s after 60 s, were exact and not 
 | 76,173 | 1,010 / 70,582 | 42,566 / 70,058 |
 | 69,993 | 546 / 84,541 | 71,959 / 84,935 |
 | 91,498 | 465 / 60,195 | 54,919 / 60,260 |
+
+## Deoptimization at an arrival
+
+In the slowest hops, the destination's worker took 40 to 60 ms of every 200 instead of 15, and V8's compiler another 12 to 23. `--trace-deopt` showed that nearly every method of the
+codecs was discarded with "wrong map". They serve four classes each, and the first briefcase that a node loaded or paged brought a new one.
+
+`type-feedback.js` now runs each class once when an isolate starts. In one run each on 40 machines, deoptimizations fell from 1,733 to 1,119, and the p99 while moving from 199 to 146 ms.
+The others come from branches that had not run before, also in handlers. [delegation.md](delegation.md) has the change that relieves the sender's machine.

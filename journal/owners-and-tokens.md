@@ -19,6 +19,7 @@ so users will too. The second rule gave it to its first reader, which let any de
 The shared token could at first take an operator's open sender name, so that a test under a device's name would not lock that device out.
 A device could also open a name first with a high generation. The operator then got `SENDER_FENCED`, which ends a sender's channels to all
 mailboxes. Generations now order only the instances of one owner. Between owners the rank decides: operator, issued token, shared token.
+Refusing the shared token an operator's open name was tried too. HTTP cannot close a sender, so one test with the operator's file locked a device out for 7 days.
 
 ## Repeated opens over HTTP
 

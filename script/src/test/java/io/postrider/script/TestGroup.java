@@ -2,8 +2,6 @@ package io.postrider.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
@@ -15,9 +13,11 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** One attached group on its own worker, with the committed state that a shard would keep. */
 public final class TestGroup implements AutoCloseable {
@@ -106,7 +106,9 @@ public final class TestGroup implements AutoCloseable {
     }
 
     private boolean mayRepeatRuns() {
-        return TYPED_ARRAY.matcher(new String(definition.code().content(), StandardCharsets.UTF_8)).find();
+        return TYPED_ARRAY
+                .matcher(new String(definition.code().content(), StandardCharsets.UTF_8))
+                .find();
     }
 
     public BriefcaseChange getCommittedBriefcase() {

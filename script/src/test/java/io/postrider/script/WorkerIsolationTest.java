@@ -148,7 +148,11 @@ class WorkerIsolationTest {
             WorkBatch batch = createBatch(body);
             batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, new BriefcaseChange.Whole(Values.encode(41))));
             Fixtures.runBatch(worker, batch);
-            if (attemptCount == (definition.code().language() == GroupCode.Language.JAVASCRIPT ? 3 : MAX_JAVA_ATTEMPT_COUNT) || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
+            if (attemptCount
+                            == (definition.code().language() == GroupCode.Language.JAVASCRIPT
+                                    ? 3
+                                    : MAX_JAVA_ATTEMPT_COUNT)
+                    || !(batch.results.getFirst() instanceof TaskResult.Evicted)) {
                 return batch.results.getFirst();
             }
         }

@@ -27,8 +27,9 @@ public final class Ownership {
     /** Returns whether the sender name of {@code channel} passes to the owner of {@code requested}. */
     static boolean mayTakeName(Channel channel, SenderIdentity requested) {
         SenderIdentity current = channel.sender.identity();
-        // An operator's finished test under the name of a device must not lock that device out.
-        boolean isReleased = channel.closed
+        // An operator's finished test under the name of a device must not lock that device out. HTTP cannot close a
+        // sender.
+        boolean isReleased = (channel.closed || requested.owner().equals(DeviceToken.SHARED.name()))
                 && current.owner().equals(Principal.OPERATOR_NAME)
                 && current.generation() < requested.generation();
         return current.kind() == SenderIdentity.Kind.NAMED && (isReleased || hasHigherRank(requested, current));

@@ -37,16 +37,17 @@ class ChannelApplierTest {
 
     @Test
     void senderNamePassesToAnIssuedTokenButNotFromIt() {
-        List<String> owners = List.of("device", "gateway", "gateway", "device", "other", "operator", "device");
+        List<String> owners =
+                List.of("operator", "device", "gateway", "gateway", "device", "other", "operator", "device");
         assertThat(IntStream.range(0, owners.size())
                         .mapToObj(index -> openChannel(SenderIdentity.Kind.NAMED, index + 1, owners.get(index))
                                 instanceof OperationResult.ChannelState))
-                .containsExactly(true, true, true, false, false, true, false);
+                .containsExactly(true, true, true, true, false, false, true, true);
     }
 
     /** SENDER_FENCED would end the channels of the owner's sender to all other mailboxes too. */
     @ParameterizedTest
-    @CsvSource({"device, operator", "gateway, operator", "device, gateway", "other, gateway"})
+    @CsvSource({"gateway, operator", "device, gateway", "other, gateway"})
     void generationOfADeviceFencesNoOtherOwner(String device, String owner) {
         for (int generation = 1; generation <= 3; generation++) {
             shard.execute(1, new Operation.OpenChannel(createSender(generation, generation, device)));
@@ -101,18 +102,28 @@ class ChannelApplierTest {
                 .isInstanceOf(OperationResult.ChannelState.class);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"gateway", "device"})
-    void deviceGetsASenderNameOfTheOperatorOnlyAfterItIsClosed(String device) {
+    @Test
+    void operatorTakesANameFromTheSharedTokenWithoutLockingItOut() {
+        openChannel(SenderIdentity.Kind.NAMED, 9, "device");
+        int channelId =
+                ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 2, "operator")).channelId();
+        assertThat(appendMessage(channelId, "device")).containsExactly(Reason.UNKNOWN_CHANNEL);
+        assertThat(appendMessage(channelId, "")).isEmpty();
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 10, "device"))
+                .isEqualTo(new OperationResult.ChannelState(channelId + 1, 10, 1));
+    }
+
+    @Test
+    void issuedTokenGetsASenderNameOfTheOperatorOnlyAfterItIsClosed() {
         int channelId =
                 ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 1, "operator")).channelId();
-        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, device))
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "gateway"))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
         assertThat(appendMessage(channelId, "")).isEmpty();
 
         shard.execute(1, new Operation.CloseChannel(channelId, "operator"));
 
-        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, device))
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "gateway"))
                 .isEqualTo(new OperationResult.ChannelState(channelId + 1, 2, 1));
     }
 

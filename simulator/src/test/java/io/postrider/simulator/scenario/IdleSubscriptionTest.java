@@ -55,7 +55,8 @@ class IdleSubscriptionTest {
         scenario.scheduler.runFor(delayMs);
         scenario.getMachine(0).pause();
         stream.sendMessage(20);
-        assertThat(scenario.scheduler.runUntil(() -> stream.getUnansweredCount() == 0, 2950)).isTrue();
+        assertThat(scenario.scheduler.runUntil(() -> stream.getUnansweredCount() == 0, 2950))
+                .isTrue();
         scenario.scheduler.runFor(50);
         assertThat(poll.resultNow()).hasSize(1);
     }

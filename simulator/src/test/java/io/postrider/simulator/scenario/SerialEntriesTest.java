@@ -37,7 +37,11 @@ class SerialEntriesTest {
         for (int count = 0; count < MESSAGE_COUNT; count++) {
             scenario.scheduler.runFor(100);
             // The leader's probe for isolation, which follows the end of a stream, may still be uncommitted.
-            long firstIndex = scenario.cluster.findLeader(rig.shardId).getReplica().getStatus().lastLogIndex();
+            long firstIndex = scenario.cluster
+                    .findLeader(rig.shardId)
+                    .getReplica()
+                    .getStatus()
+                    .lastLogIndex();
             probe.sendMessage(stream);
             scenario.waitUntilAnswered(stream);
             assertThat(rig.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(stream.messages.size());
