@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -13,11 +14,13 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.Values;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,25 @@ class WorkerIsolationTest {
                     .isInstanceOfSatisfying(
                             TaskResult.Failed.class,
                             failure -> assertThat(failure.message()).contains(expected));
+        }
+    }
+
+    @Test
+    void standbyWorkerOfJavaGroupsStartsNoJavaScriptProcess() {
+        List<ProcessHandle> earlierChildren = ProcessHandle.current().children().toList();
+        GroupDefinition definition = defineJavaGroup("");
+        WorkBatch sample = createBatch(Values.encode(0));
+        sample.loads.add(new WorkBatch.Load(0, "rig", definition, null));
+        try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT)) {
+            StandbyEngine engine =
+                    new StandbyEngine(runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE), Fixtures.LOOP);
+            CompletableFuture<Void> ready = new CompletableFuture<>();
+
+            Fixtures.LOOP.execute(() -> engine.startStandby(List.of(definition), sample, () -> ready.complete(null)));
+
+            assertThat(ready).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(ProcessHandle.current().children().filter(child -> !earlierChildren.contains(child)))
+                    .hasSize(1);
         }
     }
 

@@ -46,7 +46,6 @@ public final class StandbyEngine implements HandlerEngine {
                 onReady.run();
             } else {
                 isBusy = true;
-                sample.loads.forEach(load -> sample.unloads.add(load.slot()));
                 runSample(worker, sample, SAMPLE_ROUND_COUNT, loop.getNanoTime() + MAX_SAMPLE_NS, onReady);
             }
         });
@@ -68,7 +67,7 @@ public final class StandbyEngine implements HandlerEngine {
                 runSample(worker, sample, roundCount - 1, deadlineNs, onReady);
             } else {
                 WorkBatch cleanUp = new WorkBatch();
-                cleanUp.unloads.addAll(sample.unloads);
+                sample.loads.forEach(load -> cleanUp.unloads.add(load.slot()));
                 runSample(worker, cleanUp, 1, deadlineNs, onReady);
             }
         });

@@ -18,7 +18,7 @@ public final class WorkBatch {
     /** Slots to free. A slot may already be empty. */
     public final IntArrayList unloads = new IntArrayList();
 
-    /** Slots to fill. Each has a task in this batch, which fails if the load does. */
+    /** Slots to fill or refill. Each has a task in this batch, which fails if the load does. */
     public final List<Load> loads = new ArrayList<>();
 
     /** Message records in the {@code EventRecord} layout. Tasks of one mailbox may share a range. */
