@@ -150,10 +150,6 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
     }
 
     /** Returns the options for heap, threads and collector, followed by {@code overrides}, which take precedence. */
-    List<String> createJvmOptions(List<String> overrides) {
-        return createJvmOptions(overrides, false);
-    }
-
     List<String> createJvmOptions(List<String> overrides, boolean isRestart) {
         // The rest is for message pages, socket buffers, compiled code, the page cache and other programs.
         long heapMib = Math.clamp((memoryBytes >> 20) * 3 / 8, MIN_HEAP_MIB, MAX_HEAP_MIB);

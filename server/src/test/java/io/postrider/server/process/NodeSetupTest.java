@@ -32,18 +32,19 @@ class NodeSetupTest {
     @Test
     void sizesFollowTheShareOfTheMachine() {
         assertThat(List.of(1, 2, 4, 10, 64)).map(MachineShare::chooseLoopCount).containsExactly(1, 1, 4, 4, 8);
-        assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of())).contains("-Xmx768m", "-XX:+UseSerialGC");
-        assertThat(MachineShare.divideMachine(1, 2).createJvmOptions(List.of()))
+        assertThat(new MachineShare(1, 2L << 30).createJvmOptions(List.of(), false))
+                .contains("-Xmx768m", "-XX:+UseSerialGC");
+        assertThat(MachineShare.divideMachine(1, 2).createJvmOptions(List.of(), false))
                 .contains("-XX:ActiveProcessorCount=1", "-XX:TieredStopAtLevel=1");
-        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of()))
+        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of(), false))
                 .contains("-Xmx3072m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
                 .doesNotContain("-XX:+UseG1GC");
-        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of("-XX:+UseG1GC")))
+        assertThat(new MachineShare(1, 8L << 30).createJvmOptions(List.of("-XX:+UseG1GC"), false))
                 .doesNotContain("-XX:+UseSerialGC");
-        assertThat(new MachineShare(4.0 / 3, 8L << 30).createJvmOptions(List.of()))
+        assertThat(new MachineShare(4.0 / 3, 8L << 30).createJvmOptions(List.of(), false))
                 .contains("-Xmx3072m", "-XX:+UseG1GC")
                 .doesNotContain("-XX:TieredStopAtLevel=1");
-        assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC")))
+        assertThat(new MachineShare(8, 8L << 30).createJvmOptions(List.of("-Xmx64m", "-XX:+UseZGC"), false))
                 .filteredOn(option -> option.matches("-Xm.*|.*GC.*"))
                 .containsExactly("-Xmx64m", "-XX:+UseZGC");
     }
@@ -52,10 +53,13 @@ class NodeSetupTest {
     void preTouchesHeapOnlyWithWholeCoreAndDefaultHeap() {
         MachineShare machine = new MachineShare(1, 4L << 30);
         String option = "-XX:+AlwaysPreTouch";
-        assertThat(machine.computeNodeShare(0, 7).createJvmOptions(List.of())).contains(option);
-        assertThat(machine.computeNodeShare(1, 7).createJvmOptions(List.of())).doesNotContain(option);
-        assertThat(new MachineShare(0.5, 4L << 30).createJvmOptions(List.of())).doesNotContain(option);
-        assertThat(machine.createJvmOptions(List.of("-Xmx64m"))).doesNotContain(option, "-Xms128m");
+        assertThat(machine.computeNodeShare(0, 7).createJvmOptions(List.of(), false))
+                .contains(option);
+        assertThat(machine.computeNodeShare(1, 7).createJvmOptions(List.of(), false))
+                .doesNotContain(option);
+        assertThat(new MachineShare(0.5, 4L << 30).createJvmOptions(List.of(), false))
+                .doesNotContain(option);
+        assertThat(machine.createJvmOptions(List.of("-Xmx64m"), false)).doesNotContain(option, "-Xms128m");
     }
 
     @Test
