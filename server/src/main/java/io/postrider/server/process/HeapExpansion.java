@@ -3,7 +3,7 @@ package io.postrider.server.process;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.util.List;
+import java.util.Optional;
 
 /**
  * Lets G1 expand the heap only when live data needs it. G1 counts old garbage when it applies {@code MinHeapFreeRatio}, so
@@ -12,14 +12,19 @@ import java.util.List;
 final class HeapExpansion {
     private static final int EXPANDING_FREE_PERCENT = 40;
 
-    private final List<MemoryPoolMXBean> oldGenerations = ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getName().equals("G1 Old Gen"))
-            .toList();
+    private final Optional<MemoryPoolMXBean> oldGeneration = findOldGeneration();
     private int freePercent = EXPANDING_FREE_PERCENT;
+
+    /** Returns an empty result if the collector is not G1. */
+    static Optional<MemoryPoolMXBean> findOldGeneration() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("G1 Old Gen"))
+                .findAny();
+    }
 
     /** Applies the usage after the last collection of the old generation. Does nothing with other collectors. */
     void updateFreeRatio() {
-        for (MemoryPoolMXBean pool : oldGenerations) {
+        oldGeneration.ifPresent(pool -> {
             boolean needsSpace =
                     pool.getCollectionUsage().getUsed() > Runtime.getRuntime().totalMemory() / 3;
             int percent = needsSpace ? EXPANDING_FREE_PERCENT : 0;
@@ -30,6 +35,6 @@ final class HeapExpansion {
                         Integer.parseInt(options.getVMOption("MaxHeapFreeRatio").getValue());
                 options.setVMOption("MinHeapFreeRatio", Integer.toString(Math.min(percent, maxPercent)));
             }
-        }
+        });
     }
 }

@@ -132,13 +132,18 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
         return coreCount < 4 ? Math.max(1, coreCount - 1) : Math.clamp(coreCount / 3, 4, 8);
     }
 
+    /** Returns whether {@link #preTouchHeap} makes the initial heap of this process resident. */
+    static boolean isHeapPreTouched() {
+        return Runtime.getRuntime().availableProcessors() >= MIN_PRE_TOUCH_CORE_COUNT;
+    }
+
     /**
      * Touches the initial heap by filling it with arrays. {@code -XX:+AlwaysPreTouch}
      * would also touch each later expansion of the heap, in a pause longer than an election timeout.
      */
     static void preTouchHeap() {
         Runtime runtime = Runtime.getRuntime();
-        if (runtime.availableProcessors() >= MIN_PRE_TOUCH_CORE_COUNT) {
+        if (isHeapPreTouched()) {
             List<byte[]> arrays = LongStream.range(0, runtime.freeMemory() * 9 / 10 / PRE_TOUCH_ARRAY_BYTES)
                     .parallel()
                     .mapToObj(_ -> new byte[PRE_TOUCH_ARRAY_BYTES])

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -141,9 +142,13 @@ final class NodeProcess implements NodeMonitor {
     void runMaintenance() throws InterruptedException {
         String loggedReason = null;
         HeapExpansion heapExpansion = new HeapExpansion();
+        // Earlier marking would save no memory in a heap that is resident from the start.
+        Optional<MarkingTrigger> markingTrigger =
+                MachineShare.isHeapPreTouched() ? Optional.empty() : MarkingTrigger.create(System.nanoTime());
         while (true) {
             Thread.sleep(Duration.ofSeconds(2));
             heapExpansion.updateFreeRatio();
+            markingTrigger.ifPresent(trigger -> trigger.requestCycleIfDue(System.nanoTime()));
             cpuLoad.takeSample();
             String reason = runtime.getWaitReason();
             if (!reason.equals(loggedReason)) {
