@@ -71,3 +71,11 @@ Only the first column rises above the noise. At this rate fixed costs hide the C
 after a crash, and 0.2 s is not needed for the target.
 
 [faults-on-small-machines.md](faults-on-small-machines.md) has the shared isolate and the held pings.
+
+## A false failover after six minutes
+
+In eight minutes on 40 machines, two shards of a seed node failed over exactly 360 s after its start. It had no pause, and no follower had found it silent.
+The followers' connections to it as a seed had been closed as idle, and any closed connection with the leader's node id started an election. One to
+another event loop of that node could do the same. Only the connection that carries the leader's entries counts now.
+
+Earlier ten-minute runs had counted only the logged silences and resignations, so they could not show this.

@@ -276,7 +276,7 @@ public final class ReplicaHost {
     }
 
     private void onDisconnect(Peer peer) {
-        replicas.values().forEach(replica -> replica.onDisconnect(peer.getNodeId()));
+        replicas.values().forEach(replica -> replica.onDisconnect(peer));
     }
 
     /** All replicas share one tick, so that their heartbeats share frames. */

@@ -243,9 +243,9 @@ final class ShardReplica implements ConsensusListener {
         compactor.compactForCopy(applier.getStateIndex(), onDone);
     }
 
-    void onDisconnect(long nodeId) {
+    void onDisconnect(Peer peer) {
         if (consensus != null) {
-            consensus.onDisconnect(nodeId);
+            consensus.onDisconnect(peer);
         }
     }
 

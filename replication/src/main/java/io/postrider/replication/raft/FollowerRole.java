@@ -44,6 +44,10 @@ final class FollowerRole {
         return leader.getNodeId();
     }
 
+    boolean isLeaderPeer(Peer peer) {
+        return leader.equals(peer);
+    }
+
     int getSilentTickCount() {
         return silentTickCount;
     }

@@ -111,8 +111,9 @@ public final class RaftCore {
         return follower != null && follower.getProbe().isRunning();
     }
 
-    public void onDisconnect(long nodeId) {
-        if (follower != null && follower.getLeaderId() == nodeId) {
+    /** Connections to the leader's node as a seed, or to its other loops, also end when they are idle. */
+    public void onDisconnect(Peer peer) {
+        if (follower != null && follower.isLeaderPeer(peer)) {
             becomeCandidate(DISCONNECT_DELAY_MS);
         }
     }

@@ -73,7 +73,7 @@ public final class Endpoint implements Network {
     }
 
     /** Reports the end of a connection, unless the report cannot travel from {@code remoteHost}. */
-    void notifyDisconnect(Peer peer, Host remoteHost) {
+    public void notifyDisconnect(Peer peer, Host remoteHost) {
         if (remoteHost.powered && !remoteHost.blockedDestinations.get(process.host.index)) {
             network.scheduler.scheduleAt(
                     network.scheduler.getNowNanos() + 2 * network.latencyNanos,

@@ -21,6 +21,16 @@ class LeadershipTest {
     }
 
     @Test
+    void endOfAnotherConnectionToTheLeadersNodeCausesNoElection() {
+        for (ReplicaNode follower : cluster.nodes.subList(1, 3)) {
+            follower.endpoint.notifyDisconnect(follower.endpoint.getPeer(first.info, 0), first.machine);
+        }
+        cluster.scheduler.runFor(1000);
+        cluster.waitForConvergence();
+        assertThat(cluster.histories.getFirst().getElectionCount()).isEqualTo(1);
+    }
+
+    @Test
     void frozenLeaderIsReplacedAndConfirmsNoRead() {
         first.process.pause();
         assertThat(cluster.tryCommitEntry(0, 1700)).isTrue();

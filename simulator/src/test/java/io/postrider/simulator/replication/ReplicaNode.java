@@ -38,7 +38,7 @@ final class ReplicaNode implements HostListener {
     long readDelayMs;
 
     private final ReplicaCluster cluster;
-    private Endpoint endpoint;
+    Endpoint endpoint;
 
     ReplicaNode(ReplicaCluster cluster, int id) {
         this.cluster = cluster;
