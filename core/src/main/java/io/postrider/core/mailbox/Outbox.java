@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.Comparator;
 import io.postrider.core.handler.Effect;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The undelivered effects of a mailbox's groups.
  *
- * <p>Sends to different destinations proceed independently. A control effect waits for all earlier effects and delays
- * all later ones, so a handler can create a mailbox, send to it and delete it.
+ * <p>Sends to different destinations proceed independently. Control effects run one at a time, in their {@link EffectOrder},
+ * so a handler can create a mailbox, send to it and delete it.
  */
 public final class Outbox {
     public static final long FIRST_ROUTE_ID = 1;
@@ -38,6 +39,11 @@ public final class Outbox {
 
     /** Exists from the first query until the outbox is empty, so that ordinary sends do not pay for it. Not replicated. */
     private @Nullable Object2LongOpenHashMap<String> bytesByGroup;
+
+    /** Exists from the first query until the entries that remained after the last control effect have left. Not replicated. */
+    private @Nullable EffectOrder order;
+
+    private long orderExpirySendCount;
 
     /** The stored form, without routes and entries. */
     public record Counters(
@@ -118,6 +124,9 @@ public final class Outbox {
     @Nullable
     Route restore(OutboxEntry entry) {
         countBytes(entry, 1);
+        if (order != null) {
+            order.addEntry(entry);
+        }
         if (!(entry.effect() instanceof Effect.Send send)) {
             controls.add(entry);
             return null;
@@ -135,16 +144,20 @@ public final class Outbox {
         return route;
     }
 
-    /** Returns whether a send may start, because no earlier control effect is unfinished. */
+    /** Returns whether a send may start once the earlier ones of its route have. */
     public boolean isReleased(OutboxEntry send) {
-        return controls.isEmpty() || send.sendIndex() < controls.getFirst().sendIndex();
+        return findBlockingControl(send) == null;
+    }
+
+    public @Nullable OutboxEntry findBlockingControl(OutboxEntry send) {
+        return controls.isEmpty() ? null : getOrBuildOrder().findBlockingControl(send);
     }
 
     public OutboxEntry completeSend(Route route) {
         OutboxEntry entry = route.entries.removeFirst();
         route.deliveredSequence++;
         completedSendCount++;
-        countBytes(entry, -1);
+        removeEntry(entry);
         return entry;
     }
 
@@ -156,10 +169,25 @@ public final class Outbox {
         route.deliveredSequence = 0;
     }
 
-    /** Returns the first control effect once all earlier sends are complete. */
+    /** Returns the first control effect once the sends on which it depends are complete. */
     public @Nullable OutboxEntry findReleasedControl() {
         OutboxEntry first = controls.peekFirst();
-        return first != null && first.sendIndex() <= completedSendCount ? first : null;
+        return first != null && getOrBuildOrder().isControlReleased(first.group()) ? first : null;
+    }
+
+    /** Returns null if the first control effect is released, because a leader may then have used its request id. */
+    public @Nullable OutboxEntry findPromotableControl() {
+        return controls.size() < 2 || findReleasedControl() != null
+                ? null
+                : getOrBuildOrder().findIndependentControl();
+    }
+
+    public void promoteControl() {
+        OutboxEntry control = findPromotableControl();
+        if (control != null) {
+            controls.removeFirstOccurrence(control);
+            controls.addFirst(control);
+        }
     }
 
     /** Returns the request sequence number of the first control effect. */
@@ -171,7 +199,8 @@ public final class Outbox {
         OutboxEntry entry = controls.removeFirst();
         completedControlCount++;
         controlTargetId = 0;
-        countBytes(entry, -1);
+        orderExpirySendCount = sendCount;
+        removeEntry(entry);
         return entry;
     }
 
@@ -202,6 +231,23 @@ public final class Outbox {
 
     private Stream<OutboxEntry> streamEntries() {
         return Stream.concat(controls.stream(), routes.values().stream().flatMap(route -> route.entries.stream()));
+    }
+
+    private EffectOrder getOrBuildOrder() {
+        if (order == null) {
+            order = new EffectOrder(mailbox.name);
+            // The sort is stable, so a control effect precedes the send with its index.
+            streamEntries().sorted(Comparator.comparingLong(OutboxEntry::sendIndex)).forEachOrdered(order::addEntry);
+        }
+        return order;
+    }
+
+    private void removeEntry(OutboxEntry entry) {
+        countBytes(entry, -1);
+        if (order != null) {
+            order.removeEntry(entry);
+            order = controls.isEmpty() && completedSendCount >= orderExpirySendCount ? null : order;
+        }
     }
 
     private void countBytes(OutboxEntry entry, int sign) {

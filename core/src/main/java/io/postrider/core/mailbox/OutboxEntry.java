@@ -13,6 +13,25 @@ import java.util.List;
 public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect effect) {
     private static final int OVERHEAD_BYTES = 128;
 
+    public record EffectTarget(String functionName, String mailbox) {}
+
+    public EffectTarget getTarget() {
+        return switch (effect) {
+            case Effect.Send send -> new EffectTarget("send", send.mailbox());
+            case Effect.MoveMailbox move -> new EffectTarget("moveMailbox", move.mailbox());
+            case Effect.CreateMailbox create ->
+                new EffectTarget("createMailbox", create.spec().name());
+            case Effect.DeleteMailbox delete -> new EffectTarget("deleteMailbox", delete.mailbox());
+            case Effect.AttachGroups attach -> new EffectTarget("attachGroup", attach.mailbox());
+            case Effect.DetachGroup detach -> new EffectTarget("detachGroup", detach.mailbox());
+            default -> throw new IllegalArgumentException("effect does not use the outbox: " + effect);
+        };
+    }
+
+    boolean isSend() {
+        return effect instanceof Effect.Send;
+    }
+
     /** Returns the approximate memory use. */
     public long getByteCount() {
         return measureEffect(effect);

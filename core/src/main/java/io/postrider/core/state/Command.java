@@ -221,6 +221,10 @@ public sealed interface Command {
             long mailboxId, long epoch, String destination, long routeId, long destinationId, List<String> successors)
             implements OutboxCommand {}
 
+    /** Lets a control effect pass those that wait for the sends of other groups. */
+    @Tag(120)
+    record PromoteControl(long mailboxId, long epoch) implements OutboxCommand {}
+
     @Tag(22)
     record BindControl(long mailboxId, long epoch, long sequence, long targetId) implements OutboxCommand {}
 

@@ -60,6 +60,7 @@ final class OutboxApplier {
                         bypass.successors().forEach(successor -> addRoute(mailbox, successor, route.idleMinutes));
                     }
                 });
+            case Command.PromoteControl _ -> outbox.promoteControl();
             case Command.BindControl bind -> {
                 if (bind.sequence() == outbox.getControlSequence()) {
                     outbox.controlTargetId = bind.targetId();
@@ -114,7 +115,7 @@ final class OutboxApplier {
         if (failure != null) {
             addDeadLetter(mailbox, entry, failure);
         } else if (command.addsRoute()) {
-            addRoute(mailbox, getTarget(entry.effect()).mailbox(), 0);
+            addRoute(mailbox, entry.getTarget().mailbox(), 0);
         } else if (entry.effect() instanceof Effect.DeleteMailbox delete) {
             Route route = outbox.findRoute(delete.mailbox());
             if (route != null && route.entries.isEmpty()) {
@@ -123,23 +124,8 @@ final class OutboxApplier {
         }
     }
 
-    private record EffectTarget(String functionName, String mailbox) {}
-
-    private static EffectTarget getTarget(Effect effect) {
-        return switch (effect) {
-            case Effect.Send send -> new EffectTarget("send", send.mailbox());
-            case Effect.MoveMailbox move -> new EffectTarget("moveMailbox", move.mailbox());
-            case Effect.CreateMailbox create ->
-                new EffectTarget("createMailbox", create.spec().name());
-            case Effect.DeleteMailbox delete -> new EffectTarget("deleteMailbox", delete.mailbox());
-            case Effect.AttachGroups attach -> new EffectTarget("attachGroup", attach.mailbox());
-            case Effect.DetachGroup detach -> new EffectTarget("detachGroup", detach.mailbox());
-            default -> throw new IllegalArgumentException("effect does not use the outbox: " + effect);
-        };
-    }
-
     private void addDeadLetter(Mailbox mailbox, OutboxEntry entry, Failure failure) {
-        EffectTarget target = getTarget(entry.effect());
+        OutboxEntry.EffectTarget target = entry.getTarget();
         String subject = target.functionName() + " " + target.mailbox();
         byte[] record = entry.effect() instanceof Effect.Send send
                 ? mailbox.inbox.encodeRecord(new Event(Handler.MESSAGE, state.timeMs, 0, mailbox.name), send.body())

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.outbox;
 
+import java.util.IdentityHashMap;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
@@ -42,13 +43,12 @@ public final class OutboxDriver {
 
     /** The running control effect of a mailbox, and the senders that wait behind control effects. */
     private static final class ControlProgress {
-        final PriorityQueue<BlockedSender> blockedSenders = new PriorityQueue<>(
-                Comparator.comparingLong(blocked -> blocked.entry().sendIndex()));
+        final IdentityHashMap<OutboxEntry, List<RouteSender>> sendersByControl = new IdentityHashMap<>(2);
         Cancellable call = Cancellable.NONE;
+        @Nullable OutboxEntry startedControl;
         long startedSequence;
+        boolean isPromotionProposed;
     }
-
-    private record BlockedSender(OutboxEntry entry, RouteSender sender) {}
 
     public OutboxDriver(Leadership leadership) {
         this.leadership = leadership;
@@ -120,14 +120,17 @@ public final class OutboxDriver {
             return;
         }
         ControlProgress progress = getProgress(mailbox);
-        while (!progress.blockedSenders.isEmpty()
-                && outbox.isReleased(progress.blockedSenders.element().entry())) {
-            progress.blockedSenders.remove().sender().unblock();
+        long sequence = outbox.getControlSequence();
+        List<RouteSender> releasedSenders =
+                progress.startedSequence == sequence ? null : progress.sendersByControl.remove(progress.startedControl);
+        if (releasedSenders != null) {
+            releasedSenders.forEach(RouteSender::unblock);
         }
         OutboxEntry control = outbox.findReleasedControl();
-        long sequence = outbox.getControlSequence();
         if (control != null && progress.startedSequence != sequence) {
             progress.startedSequence = sequence;
+            progress.startedControl = control;
+            progress.isPromotionProposed = false;
             probeRoutes(mailbox);
             progress.call = leadership.track(complete -> controlEffects.runEffect(
                     mailbox,
@@ -137,12 +140,15 @@ public final class OutboxDriver {
                             new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure, true)))));
         } else if (!outbox.hasControls()) {
             controlProgress.remove(mailbox.id);
+        } else if (!progress.isPromotionProposed && outbox.findPromotableControl() != null) {
+            progress.isPromotionProposed = true;
+            leadership.propose(new Command.PromoteControl(mailbox.id, mailbox.epoch));
         }
     }
 
-    /** Unblocks {@code sender} once the control effects before {@code entry} are complete. */
-    void awaitRelease(Mailbox mailbox, OutboxEntry entry, RouteSender sender) {
-        getProgress(mailbox).blockedSenders.add(new BlockedSender(entry, sender));
+    /** Unblocks {@code sender} once {@code control} is complete. */
+    void awaitControl(Mailbox mailbox, OutboxEntry control, RouteSender sender) {
+        getProgress(mailbox).sendersByControl.computeIfAbsent(control, _ -> new ArrayList<>()).add(sender);
     }
 
     /** Confirmations only free memory, so they wait for the next entry. */

@@ -164,9 +164,10 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void sendReleasedEntries() {
         while (!stopped && !blocked && opening == null && !unsent.isEmpty()) {
-            if (!mailbox.getOrCreateOutbox().isReleased(unsent.getFirst())) {
+            OutboxEntry control = mailbox.getOrCreateOutbox().findBlockingControl(unsent.getFirst());
+            if (control != null) {
                 blocked = true;
-                driver.awaitRelease(mailbox, unsent.getFirst(), this);
+                driver.awaitControl(mailbox, control, this);
             } else if (route.destinationId == 0) {
                 openChannel();
             } else {
@@ -194,7 +195,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void openChannel() {
         long releasedCount =
-                unsent.stream().filter(mailbox.getOrCreateOutbox()::isReleased).count();
+                unsent.stream().takeWhile(mailbox.getOrCreateOutbox()::isReleased).count();
         awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
             if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL) {
                 opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
