@@ -1,5 +1,7 @@
 package io.postrider.bench.command;
 
+import java.util.Set;
+import java.util.Collections;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
 import io.postrider.bench.campaign.PhaseRecord;
@@ -29,24 +31,29 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "isolation",
-        description = "The campaign's latency while other mailboxes run a slow, looping or allocating handler.")
+        description = "The campaign's latency while other mailboxes run a faulty handler.")
 final class IsolationScenario extends Scenario {
     private static final int FULL_RATE = 200_000;
     private static final int FULL_MAILBOX_COUNT = 20_000;
     private static final int FULL_FAULTY_RATE = 8000;
     private static final int SEND_INTERVAL_MS = 10;
+    private static final int HUGE_BODY_INTERVAL_MS = 500;
+    private static final int HUGE_BODY_SET_COUNT = 2_000_000;
 
     enum Variant {
         SLOW,
         LOOPING,
-        ALLOCATING
+        ALLOCATING,
+        UNINTERRUPTIBLE,
+        ABORTING,
+        DECODING
     }
 
     @Option(
             names = "--variants",
             split = ",",
             paramLabel = "NAME",
-            description = "Any of slow, looping, allocating (default: all).")
+            description = "Any of slow, looping, allocating, uninterruptible, aborting, decoding (default: all).")
     List<Variant> variants = List.of(Variant.values());
 
     @Option(
@@ -98,21 +105,22 @@ final class IsolationScenario extends Scenario {
                 .join();
         Sender sender = client.openSender(cluster.getPrefix() + "faulty").join();
         PhaseRecord record =
-                campaign.runPhase(phase, LoadObserver.NONE, running -> sendMessages(sender, names, running));
+                campaign.runPhase(phase, LoadObserver.NONE, running -> sendMessages(sender, names, running, handler.equals("decoding")));
         sender.close().join();
         client.deleteMailbox(Selector.of(names), true).join();
         return record.load();
     }
 
-    private void sendMessages(Sender sender, List<String> names, RunningPhase running) {
-        int batchSize = Math.ceilDiv(scaleToMachine(FULL_FAULTY_RATE) * SEND_INTERVAL_MS, 1000);
+    private void sendMessages(Sender sender, List<String> names, RunningPhase running, boolean hasHugeBodies) {
+        int intervalMs = hasHugeBodies ? HUGE_BODY_INTERVAL_MS : SEND_INTERVAL_MS;
+        int batchSize = hasHugeBodies ? 1 : Math.ceilDiv(scaleToMachine(FULL_FAULTY_RATE) * intervalMs, 1000);
         int sentCount = 0;
         for (long dueMicros = running.getWindowStartMicros();
                 dueMicros < running.getWindowEndMicros();
-                dueMicros += SEND_INTERVAL_MS * RunClock.MILLISECOND) {
+                dueMicros += intervalMs * RunClock.MILLISECOND) {
             RunClock.sleepUntil(dueMicros);
             for (int index = 0; index < batchSize; index++) {
-                sender.send(names.get(sentCount++ % names.size()), sentCount);
+                sender.send(names.get(sentCount++ % names.size()), hasHugeBodies ? Collections.nCopies(HUGE_BODY_SET_COUNT, Set.of()) : sentCount);
             }
         }
     }

@@ -1,0 +1,5 @@
+{
+  onMessage() {
+    '7'.repeat(2e8).split('');
+  },
+}

@@ -1,0 +1,5 @@
+{
+  onMessage({ body }, ctx) {
+    ctx.briefcase.setCount = Array.isArray(body) ? body.length : 0;
+  },
+}

@@ -1,0 +1,5 @@
+{
+  onMessage() {
+    Array.from({ length: 0xffffffff });
+  },
+}
