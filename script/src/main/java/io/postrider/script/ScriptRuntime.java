@@ -1,5 +1,6 @@
 package io.postrider.script;
 
+import io.postrider.script.remote.WorkerMode;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
@@ -46,11 +47,20 @@ public final class ScriptRuntime implements AutoCloseable {
         return new HandlerEngine() {
             @Override
             public HandlerWorker openWorker(boolean preemptive) {
+                return openWorker(preemptive ? WorkerMode.PREEMPTIVE : WorkerMode.DEDICATED);
+            }
+
+            private HandlerWorker openWorker(WorkerMode mode) {
                 return new MixedWorker(
-                        sharesIsolate && preemptive
+                        sharesIsolate && mode == WorkerMode.PREEMPTIVE
                                 ? sharedWorkers
-                                : isOwnSlot -> javaScript.openWorker(loop, node, preemptive, isOwnSlot),
-                        isOwnSlot -> java.openWorker(loop, node, preemptive, isOwnSlot));
+                                : isOwnSlot -> javaScript.openWorker(loop, node, mode, isOwnSlot),
+                        isOwnSlot -> java.openWorker(loop, node, mode, isOwnSlot));
+            }
+
+            @Override
+            public HandlerWorker openQuarantineWorker() {
+                return openWorker(WorkerMode.QUARANTINE);
             }
 
             @Override

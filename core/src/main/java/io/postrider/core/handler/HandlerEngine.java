@@ -19,6 +19,11 @@ public interface HandlerEngine {
      */
     HandlerWorker openWorker(boolean preemptive);
 
+    /** Opens a preemptive worker whose loss affects no other worker. */
+    default HandlerWorker openQuarantineWorker() {
+        return openWorker(true);
+    }
+
     /**
      * Compiles {@code definition} before this node needs it, then reports null, {@code INVALID_ARGUMENT} or {@link #WORKER_UNAVAILABLE}.
      * If the code is cold and {@code sampleRecords} holds message records, they are run for a bounded time and the

@@ -87,6 +87,11 @@ public final class StandbyEngine implements HandlerEngine {
         return preemptive && standby != null ? takeStandby() : engine.openWorker(preemptive);
     }
 
+    @Override
+    public HandlerWorker openQuarantineWorker() {
+        return engine.openQuarantineWorker();
+    }
+
     private HandlerWorker takeStandby() {
         HandlerWorker worker = Objects.requireNonNull(standby);
         standby = null;

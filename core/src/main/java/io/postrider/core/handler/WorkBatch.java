@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * exactly one. The batch is reused.
  */
 public final class WorkBatch {
+    public static final int PROBE_MS = 1;
+
     /** Slots to free. A slot may already be empty. */
     public final IntArrayList unloads = new IntArrayList();
 
@@ -36,6 +38,9 @@ public final class WorkBatch {
 
     /** Lengthens the time after which the worker cuts a task short. */
     public int minTimeSliceMs;
+
+    /** Whether a preemptive worker stops a run after {@link #PROBE_MS}, because most tasks are expected to be faulty. */
+    public boolean isProbe;
 
     /** The time for which the worker ran this batch. */
     public long runTimeMs;

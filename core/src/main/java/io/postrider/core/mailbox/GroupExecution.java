@@ -67,6 +67,8 @@ public abstract class GroupExecution {
 
     /** The message that last threw after other runs. That attempt is not in the log. */
     public long failedOffset = NONE;
+    /** The proposed offset when a run was last preempted. */
+    public long preemptedOffset = NONE;
     /** The largest run count of the next task, or 0 for no limit. */
     public int runLimit;
 

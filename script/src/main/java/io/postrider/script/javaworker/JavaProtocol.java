@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>in the first request of a connection, whether runs are preempted, and the location
- *   <li>whether each task must be announced, the minimum time slice, and whether to forget all definitions
+ *   <li>whether each task must be announced, the minimum time slice, whether the batch is a probe, and whether to forget all definitions
  *   <li>the counted unloads, loads and tasks. A load has a slot, a mailbox, a definition number and a briefcase. A new number is
  *       followed by its definition, whose code is empty if the connection knows its hash.
  *   <li>the records

@@ -17,6 +17,7 @@ final class JavaRequestReader {
     /** Reads everything except the records. */
     void readBatch(ByteReader input, WorkBatch batch) {
         batch.minTimeSliceMs = input.readVarInt();
+        batch.isProbe = input.readBoolean();
         if (input.readBoolean()) {
             definitions.clear();
             codesByHash.clear();

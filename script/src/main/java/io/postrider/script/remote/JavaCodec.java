@@ -65,6 +65,7 @@ final class JavaCodec implements BatchCodec {
         }
         output.writeBoolean(announcesTasks);
         output.writeVarInt(batch.minTimeSliceMs);
+        output.writeBoolean(batch.isProbe);
         output.writeBoolean(tryForgetDefinitions());
         batch.unloads.forEach((int slot) -> unloadSlot(slot));
         output.writeVarInt(unloads.size());

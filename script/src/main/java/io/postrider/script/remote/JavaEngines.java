@@ -27,13 +27,12 @@ public final class JavaEngines implements AutoCloseable {
     }
 
     /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. */
-    public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, boolean preemptive, IntPredicate isOwnSlot) {
-        RemoteWorker.Mode mode = preemptive ? RemoteWorker.Mode.PREEMPTIVE : RemoteWorker.Mode.DEDICATED;
+    public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, WorkerMode mode, IntPredicate isOwnSlot) {
         return new RemoteWorker(pool, loop, location, mode, isOwnSlot);
     }
 
     public Preparer createPreparer(TransportLoop loop, NodeInfo location) {
-        return new Preparer(loop, new RemoteWorker(pool, loop, location, RemoteWorker.Mode.AUXILIARY, _ -> true));
+        return new Preparer(loop, new RemoteWorker(pool, loop, location, WorkerMode.AUXILIARY, _ -> true));
     }
 
     @Override

@@ -32,18 +32,18 @@ public final class JavaScriptEngines implements AutoCloseable {
     }
 
     /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. */
-    public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, boolean preemptive, IntPredicate isOwnSlot) {
+    public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, WorkerMode mode, IntPredicate isOwnSlot) {
         return new RemoteWorker(
                 pool,
                 loop,
                 location,
-                preemptive ? RemoteWorker.Mode.PREEMPTIVE : RemoteWorker.Mode.DEDICATED,
+                mode,
                 isOwnSlot);
     }
 
     /** Returns a factory of preemptive workers that share one isolate, which stays open. */
     public Function<IntPredicate, HandlerWorker> createSharedWorkerFactory(TransportLoop loop, NodeInfo location) {
-        return new SharedWorker(isOwnSlot -> openWorker(loop, location, true, isOwnSlot))::openView;
+        return new SharedWorker(isOwnSlot -> openWorker(loop, location, WorkerMode.PREEMPTIVE, isOwnSlot))::openView;
     }
 
     public ControllerEvaluator createControllerEvaluator(TransportLoop loop, NodeInfo location) {
@@ -62,6 +62,6 @@ public final class JavaScriptEngines implements AutoCloseable {
     }
 
     private RemoteWorker openAuxiliaryWorker(TransportLoop loop, NodeInfo location) {
-        return new RemoteWorker(pool, loop, location, RemoteWorker.Mode.AUXILIARY, _ -> true);
+        return new RemoteWorker(pool, loop, location, WorkerMode.AUXILIARY, _ -> true);
     }
 }

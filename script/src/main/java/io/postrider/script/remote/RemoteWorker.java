@@ -40,7 +40,7 @@ final class RemoteWorker implements HandlerWorker {
     private final ProcessPool pool;
     private final TransportLoop loop;
     private final NodeInfo location;
-    private final Mode mode;
+    private final WorkerMode mode;
     private final IntPredicate isOwnSlot;
     private final CrashHistory crashes = new CrashHistory();
     /** The first one is running, or waits for the connection. */
@@ -53,19 +53,10 @@ final class RemoteWorker implements HandlerWorker {
     /** Until this time, an auxiliary worker avoids the shared process. */
     private long isolationEndNs;
 
-    enum Mode {
-        /** In the shared process, with preemption. */
-        PREEMPTIVE,
-        /** In the shared process, for runs that are rare and usually short. After a loss, briefly in one of its own. */
-        AUXILIARY,
-        /** In a process of its own, whose crash affects no other worker. */
-        DEDICATED
-    }
-
     private record Submission(WorkBatch batch, Runnable onComplete) {}
 
     /** The worker ignores the loads and tasks whose slots do not satisfy {@code isOwnSlot}. */
-    RemoteWorker(ProcessPool pool, TransportLoop loop, NodeInfo location, Mode mode, IntPredicate isOwnSlot) {
+    RemoteWorker(ProcessPool pool, TransportLoop loop, NodeInfo location, WorkerMode mode, IntPredicate isOwnSlot) {
         this.pool = pool;
         this.loop = loop;
         this.location = location;
@@ -140,7 +131,7 @@ final class RemoteWorker implements HandlerWorker {
             return;
         }
         if (connection == null) {
-            connection = new IsolateConnection(mode == Mode.DEDICATED || loop.getNanoTime() - isolationEndNs < 0);
+            connection = new IsolateConnection(mode.ownsProcess() || loop.getNanoTime() - isolationEndNs < 0);
         } else if (connection.isConnected && !connection.isRunning) {
             connection.sendBatch(submissions.element().batch);
         }
@@ -148,7 +139,7 @@ final class RemoteWorker implements HandlerWorker {
 
     private void completeBatch() {
         submissions.remove().onComplete.run();
-        if (mode == Mode.AUXILIARY && submissions.isEmpty() && connection != null && connection.ownsProcess) {
+        if (mode == WorkerMode.AUXILIARY && submissions.isEmpty() && connection != null && connection.ownsProcess) {
             connection.disconnect();
         }
         sendNextBatch();
@@ -159,7 +150,7 @@ final class RemoteWorker implements HandlerWorker {
         private final WorkerProcess process;
         private final ResultAdmission admission = new ResultAdmission(loop);
         private final SlotTable slots = new SlotTable();
-        private final BatchCodec codec = pool.kind.createCodec(slots, location, mode == Mode.DEDICATED);
+        private final BatchCodec codec = pool.kind.createCodec(slots, location, mode == WorkerMode.DEDICATED);
         private @Nullable LocalSocket socket;
         private boolean isConnected;
         private boolean isRunning;
@@ -260,8 +251,8 @@ final class RemoteWorker implements HandlerWorker {
             silentSeconds = 0;
             // The worker reports only a long run by itself, so a run that crashes it at once would never be found.
             boolean announcesTasks =
-                    (mode == Mode.AUXILIARY && ownsProcess) || (unexplainedCrashCount > 1 && hasRecentCrash());
-            codec.sendBatch(Objects.requireNonNull(socket), batch, isOwnSlot, mode == Mode.PREEMPTIVE, announcesTasks);
+                    (mode == WorkerMode.AUXILIARY && ownsProcess) || (unexplainedCrashCount > 1 && hasRecentCrash());
+            codec.sendBatch(Objects.requireNonNull(socket), batch, isOwnSlot, mode.isPreemptive(), announcesTasks);
             if (!isCheckScheduled) {
                 checkProgress();
             }
@@ -309,7 +300,7 @@ final class RemoteWorker implements HandlerWorker {
             if (submissions.isEmpty()) {
                 return;
             }
-            if (mode == Mode.AUXILIARY && isRunning) {
+            if (mode == WorkerMode.AUXILIARY && isRunning) {
                 isolationEndNs = loop.getNanoTime() + CRASH_WINDOW_NS;
             }
             WorkBatch batch = submissions.element().batch;
@@ -329,7 +320,7 @@ final class RemoteWorker implements HandlerWorker {
         /** In a shared process, other code may be the cause, so the run is only moved to a process of its own. */
         private TaskResult blameTask(WorkBatch.Task task, String reason, boolean hasProcessEnded) {
             int completedCount = Math.min(suspectCompletedCount, task.runCount);
-            if (mode == Mode.PREEMPTIVE) {
+            if (mode.isPreemptive()) {
                 return new TaskResult.Preempted(suspectTaskIndex, completedCount);
             }
             SlotTable.Entry entry = slots.getEntry(task.slot);

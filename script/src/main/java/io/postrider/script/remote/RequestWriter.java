@@ -87,7 +87,7 @@ final class RequestWriter {
         int taskTicks = Math.max(2, batch.minTimeSliceMs / WorkerProtocol.TICK_MS);
         int[] header = {
             byteCount,
-            isPreemptive ? 1 : 0,
+            (isPreemptive ? WorkerProtocol.PREEMPTIVE_FLAG : 0) | (batch.isProbe ? WorkerProtocol.PROBE_FLAG : 0),
             batch.getTaskCount(),
             firstTaskIndex,
             taskTicks,

@@ -1,5 +1,6 @@
 package io.postrider.script.v8;
 
+import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.script.v8.WorkerProtocol.Item;
@@ -30,6 +31,7 @@ final class RunSupervisor {
     private final SlowCodeSampler slowCode = new SlowCodeSampler();
 
     private volatile boolean isBusy;
+    private volatile boolean isProbe;
     private boolean isPreemptive;
     private @Nullable Stop stop;
     private int observedStep;
@@ -72,17 +74,40 @@ final class RunSupervisor {
         return isBusy;
     }
 
+    boolean isProbing() {
+        return isProbe && isBusy;
+    }
+
+    /** Limits the steps of a probe, which are shorter than a tick. */
+    synchronized void checkProbe() {
+        if (!isProbing() || stop != null) {
+            return;
+        }
+        Times now = readTimes();
+        int step = control.getWord(ControlBlock.STEP);
+        if (step != observedStep) {
+            observedStep = step;
+            stepTickCount = 0;
+            stepStart = now;
+        } else if (ControlBlock.Phase.ofStep(step) == ControlBlock.Phase.HANDLER
+                && now.measureMutatorMs(stepStart) >= WorkBatch.PROBE_MS) {
+            reportProgress();
+            requestStop(Item.PREEMPTED, "run exceeded its time slice");
+        }
+    }
+
     /** Returns whether the current step has lasted for a whole tick. */
     synchronized boolean hasLongStep() {
         return isBusy && stepTickCount > 0;
     }
 
-    synchronized void beginRequest(boolean preemptive) {
+    synchronized void beginRequest(int flags) {
         control.setWord(ControlBlock.TASK_INDEX, -1);
         control.setWord(ControlBlock.COMPLETED_COUNT, 0);
         control.setWord(ControlBlock.TICK_COUNT, 0);
         control.setWord(ControlBlock.SLOW_CODE_ID, 0);
-        isPreemptive = preemptive;
+        isPreemptive = (flags & WorkerProtocol.PREEMPTIVE_FLAG) != 0;
+        isProbe = (flags & WorkerProtocol.PROBE_FLAG) != 0;
         observedStep = -1;
         stepTickCount = 0;
         isBusy = true;

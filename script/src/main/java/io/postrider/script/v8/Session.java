@@ -59,7 +59,7 @@ final class Session extends Thread {
         readFully(header.clear().limit(2 * Integer.BYTES));
         int byteCount = header.getInt(0);
         readFully(isolate.prepareInput(byteCount));
-        runs.beginRequest(header.getInt(Integer.BYTES) != 0);
+        runs.beginRequest(header.getInt(Integer.BYTES));
         watchdog.wakeUp();
         long startNs = System.nanoTime();
         int resultBytes = runBatch(isolate, runs, byteCount);

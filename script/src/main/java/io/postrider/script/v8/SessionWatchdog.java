@@ -1,5 +1,6 @@
 package io.postrider.script.v8;
 
+import io.postrider.core.handler.WorkBatch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Ticks the supervisors of a worker process while it has work, and limits its memory. */
 final class SessionWatchdog implements Runnable {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(WorkerProtocol.TICK_MS);
+    private static final long PROBE_NS = TimeUnit.MILLISECONDS.toNanos(WorkBatch.PROBE_MS);
     private static final int TICKS_PER_MEMORY_CHECK = 32;
     private static final Path STATUS_FILE = Path.of("/proc/self/status");
 
@@ -55,11 +57,23 @@ final class SessionWatchdog implements Runnable {
                 hasNewRequest = false;
                 long deadlineNs = System.nanoTime() + TICK_NS;
                 for (long remainingNs = TICK_NS; remainingNs > 0; remainingNs = deadlineNs - System.nanoTime()) {
-                    LockSupport.parkNanos(remainingNs);
+                    LockSupport.parkNanos(checkProbes() ? Math.min(remainingNs, PROBE_NS) : remainingNs);
                 }
                 isBusy = runTick();
             } while (isBusy || hasNewRequest);
         }
+    }
+
+    /** Returns whether a probe is running. */
+    private boolean checkProbes() {
+        boolean isProbing = false;
+        for (RunSupervisor supervisor : supervisors) {
+            if (supervisor.isProbing()) {
+                isProbing = true;
+                supervisor.checkProbe();
+            }
+        }
+        return isProbing;
     }
 
     private void waitForRequest() {

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * What a node and its worker process exchange. Each connection has one isolate, and runs one request at a time. Fixed-width
  * numbers are little-endian, other numbers are variable-length integers, and strings are encoded values.
  *
- * <p>A request is an int32 length, an int32 that is 1 if runs are preempted, and that many bytes for {@code binding/main.js}:
+ * <p>A request is an int32 length, an int32 of flags, and that many bytes for {@code binding/main.js}:
  *
  * <ol>
  *   <li>six int32: the task count, the first task to run, a task's time slice in ticks, 1 if each task must be announced
@@ -27,6 +27,8 @@ public final class WorkerProtocol {
     public static final int REQUEST_HEADER_BYTES = 24;
     public static final int TASK_BYTES = 24;
     public static final int TICK_MS = 8;
+    public static final int PREEMPTIVE_FLAG = 1;
+    public static final int PROBE_FLAG = 2;
 
     /** The line on standard output with which a process reports that it accepts connections. */
     public static final String READY_LINE = "ready";

@@ -90,6 +90,11 @@ public final class BatchJob implements Job {
         }
     }
 
+    @Override
+    public boolean isProbe() {
+        return batch.isProbe;
+    }
+
     /** The thread's slots are lost. The results of earlier tasks stay valid, and later ones are evicted. */
     @Override
     public void recordAbort(Throwable cause) {

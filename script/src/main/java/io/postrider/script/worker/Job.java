@@ -4,6 +4,11 @@ package io.postrider.script.worker;
 public interface Job {
     void run(Workspace workspace);
 
+    /** Returns whether runs get the short time slice of a probe. */
+    default boolean isProbe() {
+        return false;
+    }
+
     /** Records the outcome of a {@link #run} that threw, or that will not return in time. Any thread may call it. */
     void recordAbort(Throwable cause);
 

@@ -60,9 +60,10 @@ final class LongRun {
     }
 
     /** Accounts for one tick, and stops the run if it exceeds a limit. */
-    void update(boolean preemptive) {
+    void update(boolean preemptive, boolean isProbe) {
         long cpuNs = THREADS.getThreadCpuTime(threadId);
-        long chargeNs = Math.max(cpuNs - lastCpuNs, isBlocked() ? Watchdog.TICK_NS : 0);
+        long intervalNs = isProbe ? Watchdog.PROBE_NS : Watchdog.TICK_NS;
+ long chargeNs = Math.max(cpuNs - lastCpuNs, isBlocked() ? intervalNs : 0);
         long classCount = CLASS_LOADING.getTotalLoadedClassCount();
         elapsedNs += chargeNs;
         classLoadingNs += classCount == lastClassCount ? 0 : chargeNs;
@@ -82,7 +83,7 @@ final class LongRun {
                     "run timed out after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs) + " ms; timeoutMs is "
                             + timeoutMs,
                     false);
-        } else if (preemptive && elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS) > PREEMPTION_NS) {
+        } else if (preemptive && elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS) > (isProbe ? Watchdog.PROBE_NS : PREEMPTION_NS)) {
             stopRun("run exceeded its time slice", true);
         }
     }

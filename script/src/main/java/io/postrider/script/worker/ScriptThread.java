@@ -84,6 +84,11 @@ public final class ScriptThread extends Thread {
         return currentJob != null && !abandoned;
     }
 
+    boolean isProbing() {
+        Job job = currentJob;
+        return job != null && job.isProbe() && !abandoned;
+    }
+
     boolean isAbandoned() {
         return abandoned;
     }
@@ -104,7 +109,7 @@ public final class ScriptThread extends Thread {
         } else if (longRun == null) {
             longRun = new LongRun(monitor, runId);
         } else {
-            longRun.update(executor.isPreemptive());
+            longRun.update(executor.isPreemptive(), isProbing());
 
             RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
             if (ignoredStop != null && services.watchdog().tryAbandonThread()) {

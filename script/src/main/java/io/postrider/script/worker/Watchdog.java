@@ -1,5 +1,6 @@
 package io.postrider.script.worker;
 
+import io.postrider.core.handler.WorkBatch;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +12,7 @@ import org.slf4j.LoggerFactory;
 /** One thread per process that supervises all runs and keeps a coarse clock. It sleeps while no job runs. */
 public final class Watchdog {
     static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    static final long PROBE_NS = TimeUnit.MILLISECONDS.toNanos(WorkBatch.PROBE_MS);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
     private static final int MAX_ABANDONED_THREADS = 8;
@@ -86,9 +88,21 @@ public final class Watchdog {
         sleeping = false;
         long deadlineNs = System.nanoTime() + TICK_NS;
         for (long remainingNs = TICK_NS; remainingNs > 0; remainingNs = deadlineNs - System.nanoTime()) {
-            LockSupport.parkNanos(remainingNs);
+            LockSupport.parkNanos(superviseRuns(true) ? PROBE_NS : remainingNs);
         }
         tickCount.incrementAndGet();
-        threads.forEach(ScriptThread::superviseRun);
+        superviseRuns(false);
+    }
+
+    /** Supervises either the threads that run a probe or the others, and returns whether there are any. */
+    private boolean superviseRuns(boolean isProbe) {
+        boolean hasThread = false;
+        for (ScriptThread scriptThread : threads) {
+            if (scriptThread.isProbing() == isProbe) {
+                hasThread = true;
+                scriptThread.superviseRun();
+            }
+        }
+        return hasThread;
     }
 }

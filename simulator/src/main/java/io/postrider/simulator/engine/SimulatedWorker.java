@@ -28,6 +28,7 @@ final class SimulatedWorker implements HandlerWorker {
     private final boolean preemptive;
     private final Int2ObjectOpenHashMap<Slot> slots = new Int2ObjectOpenHashMap<>();
     private long batchDurationMs;
+    private long timeSliceMs;
     private boolean running;
     private boolean closed;
 
@@ -85,6 +86,7 @@ final class SimulatedWorker implements HandlerWorker {
             slots.put(load.slot(), new Slot(load, runtime));
         }
         batchDurationMs = 0;
+        timeSliceMs = batch.isProbe ? WorkBatch.PROBE_MS : TIME_SLICE_MS;
         boolean timeSliceUsed = false;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
             TaskResult result = timeSliceUsed ? new TaskResult.Deferred(taskIndex) : runTask(batch, taskIndex);
@@ -182,7 +184,7 @@ final class SimulatedWorker implements HandlerWorker {
         Run run = runtime.createRun(slot.head, invocation);
         runtime.behavior.executeRun(run);
         long timeoutMs = invocation.definition().timeoutMs();
-        long limitMs = preemptive ? Math.min(TIME_SLICE_MS, timeoutMs) : timeoutMs;
+        long limitMs = preemptive ? Math.min(timeSliceMs, timeoutMs) : timeoutMs;
         batchDurationMs += Math.min(run.durationMs, limitMs);
         boolean preempted =
                 (run.durationMs > limitMs && limitMs < timeoutMs) || scheduler.drawChance(runtime.faults.preemption());

@@ -208,6 +208,23 @@ class FaultyGroupTest {
         scenario.finishAndCheck();
     }
 
+    @Test
+    void onlyHealthyGroupBehindHundredsOfLoopsKeepsItsBacklog() {
+        List<MailboxHistory> mailboxes =
+                startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.equals("loop/599"));
+        String oldCodeHash = mailboxes.getLast().state.groups[0].definition.codeHash();
+
+        cluster.await(
+                scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
+        scenario.scheduler.runFor(5000);
+
+        assertThat(mailboxes).allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());
+        scenario.finishAndCheck();
+        Run lastRun = mailboxes.getLast().getGroup("loop").getLastRun();
+        assertThat(lastRun.getInvocation().handler()).isEqualTo(Handler.REPLACE);
+        assertThat(lastRun.getParent().getInvocation().definition().codeHash()).isEqualTo(oldCodeHash);
+    }
+
     /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
     private List<MailboxHistory> startLoopingGroups(
             int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {

@@ -277,6 +277,7 @@ public final class HandlerScheduler {
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);
                 rollBack(group);
+                group.preemptedOffset = group.proposedOffset;
                 group.laneIndex = lanePolicy.selectLaneAfterPreemption(group, lane);
             }
             case TaskResult.Evicted _ -> rollBack(group);

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.scheduling;
 
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
@@ -64,6 +65,7 @@ final class Lane {
     private boolean running;
     private boolean paused;
     private boolean fastBatch;
+    private boolean followsPreemption;
     // The time that the last two batches spent on their way to the worker and back.
     private long handOffMs;
     private long previousHandOffMs;
@@ -117,6 +119,11 @@ final class Lane {
     /** Returns whether the last batch's runs were short on average. */
     boolean wasBatchFast() {
         return fastBatch;
+    }
+
+    /** Returns whether a run of the batch before the current one was preempted. */
+    boolean followsPreemption() {
+        return followsPreemption;
     }
 
     void load(Group group, GroupDefinition definition) {
@@ -187,6 +194,7 @@ final class Lane {
             return;
         }
         batch.minTimeSliceMs = chooseMinTimeSliceMs();
+        batch.isProbe = index == LanePolicy.SUSPECT_LANE && followsPreemption;
         batch.unloads.addAll(pendingUnloads);
         pendingUnloads.clear();
         running = true;
@@ -197,7 +205,8 @@ final class Lane {
 
     HandlerWorker getOrOpenWorker() {
         if (worker == null) {
-            worker = leadership.context.engine().openWorker(LanePolicy.isPreemptive(index));
+            HandlerEngine engine = leadership.context.engine();
+ worker = index == LanePolicy.QUARANTINE_LANE ? engine.openQuarantineWorker() : engine.openWorker(LanePolicy.isPreemptive(index));
         }
         return worker;
     }
@@ -260,7 +269,9 @@ final class Lane {
         leadership.counters.stages.addSample(
                 Stage.HANDLER_RUN, leadership.context.loop().getNanoTime() - batchStartNs);
         int startedCount = batch.getTaskCount();
+        boolean hasPreemption = false;
         for (TaskResult result : batch.results) {
+            hasPreemption |= result instanceof TaskResult.Preempted;
             startedCount -= result instanceof TaskResult.Deferred ? 1 : 0;
         }
         long elapsedMs = leadership.getMonotonicMs() - batchStartMs;
@@ -274,6 +285,7 @@ final class Lane {
                 MAX_TASKS_PER_PRIORITY);
         completionListener.accept(this);
         running = false;
+        followsPreemption = hasPreemption && getQueuedCount() > 0;
         batch.clear();
         // New collections are cheaper to fill; see WorkBatch.clear.
         taskGroups = new ArrayList<>(taskGroups.size());

@@ -11,27 +11,31 @@ import io.postrider.core.shard.term.Leadership;
 public final class LanePolicy {
     public static final int SHARED_LANE = 0;
     static final int SUSPECT_LANE = 2;
-    static final int LANE_COUNT = 6;
+    static final int QUARANTINE_LANE = 3;
+    static final int LANE_COUNT = 7;
 
     /** The messages after the next failing one would be copied to the worker in vain. */
     static final int RUN_LIMIT_AFTER_SKIP = 256;
 
     private static final int SLOW_LANE = 1;
-    private static final int FIRST_LONG_RUN_LANE = 3;
-    private static final int FAULT_LANE = 5;
+    private static final int FIRST_LONG_RUN_LANE = 4;
+    private static final int FAULT_LANE = 6;
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
     private static final int MAX_UNPACED_GROUP_COUNT = 32;
+    private static final int QUARANTINE_PAUSE_FACTOR = 4;
     private static final long MAX_FAULT_PAUSE_MS = 8000;
     /** Lets the failed attempt commit, so that the same group is next. */
     private static final long RETRY_PAUSE_MS = 50;
 
+    private final Leadership leadership;
     private final CodeIncidents slowRuns;
     private final CodeIncidents preemptions;
     private final CodeIncidents timeouts;
     private final CodeIncidents lostWorkers;
 
     LanePolicy(Leadership leadership) {
+        this.leadership = leadership;
         slowRuns = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 2000);
         preemptions = new CodeIncidents(leadership::getMonotonicMs, 2, 250, 2000);
         timeouts = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 60_000);
@@ -72,7 +76,7 @@ public final class LanePolicy {
         lane.batch.slowCodeHashes.forEach(slowRuns::addIncident);
         for (String codeHash : lane.batch.destructiveCodeHashes) {
             timeouts.addIncident(codeHash);
-            if (isPreemptive(lane.index) || lostWorkers.isMarked(codeHash)) {
+            if (isPreemptive(lane.index)) {
                 lostWorkers.addIncident(codeHash);
             }
         }
@@ -104,8 +108,11 @@ public final class LanePolicy {
             return laneIndex;
         }
         String codeHash = group.getRunningCodeHash();
-        if ((timeouts.isMarked(codeHash) && !isPreemptive(laneIndex)) || lostWorkers.isMarked(codeHash)) {
+        if (timeouts.isMarked(codeHash) && !isPreemptive(laneIndex)) {
             return FAULT_LANE;
+        }
+        if (lostWorkers.isMarked(codeHash)) {
+            return Math.max(laneIndex, QUARANTINE_LANE);
         }
         return Math.max(
                 laneIndex,
@@ -125,9 +132,12 @@ public final class LanePolicy {
         if (lane.index != SLOW_LANE || slowRuns.isMarked(codeHash)) {
             preemptions.addIncident(codeHash);
         }
+        if (lane.batch.isProbe) {
+            return QUARANTINE_LANE;
+        }
         // The repair of a group waits for the preemptions of those before it.
-        if (lane.index == SUSPECT_LANE && group.getReplacements().isEmpty() && isCrowded(lane)) {
-            lane.pause(2 * lane.batch.runTimeMs);
+        if (lane.index == QUARANTINE_LANE && lane.followsPreemption() && group.getReplacements().isEmpty() && isCrowded(lane)) {
+            lane.pause(Math.min(MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * (leadership.getMonotonicMs() - lane.batchStartMs)));
         }
         boolean getsSecondTry =
                 lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);

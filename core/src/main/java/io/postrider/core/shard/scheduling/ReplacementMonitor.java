@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 /**
  * Finds the groups whose replacement waits for a backlog that their failing code will not handle.
  *
- * <p>Three timeouts for each of 600 looping groups take half an hour. So once code has failed in a long run, a group that
- * makes no progress with it for its {@code timeoutMs} counts as failing too. See journal/faulty-groups.md.
+ * <p>Three timeouts for each of 600 looping groups take half an hour. So once code has failed in a long run, a group whose
+ * own run was preempted, and that makes no progress for its {@code timeoutMs} counts as failing too. See journal/faulty-groups.md.
  */
 final class ReplacementMonitor {
     private static final long CHECK_INTERVAL_MS = 200;
@@ -89,9 +89,10 @@ final class ReplacementMonitor {
         return hasAdvanced;
     }
 
-    /** While the code works for some groups, each of the others must first be preempted itself. Returns whether it reported. */
+    /** While the code works for some groups, a probe is no evidence against the others. Returns whether it reported. */
     private boolean reportStall(Group group, Observation observation, long nowMs) {
         boolean isStalled = failures.isMarked(observation.codeHash)
+                && (group.preemptedOffset == group.proposedOffset || !LanePolicy.isPreemptive(group.laneIndex))
                 && nowMs - observation.startMs >= group.definition.timeoutMs()
                 && !(LanePolicy.isPreemptive(group.laneIndex) && progress.isMarked(observation.codeHash));
         if (isStalled) {
