@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>the records
  * </ol>
  *
- * <p>The results are whether the worker's heap refused a value, the slow and the destructive code hashes, the sampled times, and each task's result.
+ * <p>The results are whether the worker's heap refused a value, the jars of newly compiled sources, the slow and the destructive code hashes, the sampled times, and each task's result.
  * A changed briefcase is followed by its total size.
  */
 public final class JavaProtocol {

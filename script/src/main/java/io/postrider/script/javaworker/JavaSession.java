@@ -1,5 +1,7 @@
 package io.postrider.script.javaworker;
 
+import java.util.Queue;
+import java.util.Map;
 import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -34,12 +36,15 @@ final class JavaSession {
     private final SocketChannel socket;
     private final long largeResultBytes;
     private final ProcessServices services;
+    /** By code hash, the jars that no session has sent to the node yet. */
+    private final Queue<Map.Entry<String, byte[]>> compiledJars;
     private final JavaRequestReader requests = new JavaRequestReader();
     private final WorkBatch batch = new WorkBatch();
     private final Semaphore completions = new Semaphore(0);
     private ByteWriter output = new ByteWriter();
 
-    JavaSession(SocketChannel socket, long largeResultBytes, ProcessServices services) {
+    JavaSession(SocketChannel socket, long largeResultBytes, ProcessServices services, Queue<Map.Entry<String, byte[]>> compiledJars) {
+        this.compiledJars = compiledJars;
         this.socket = socket;
         this.largeResultBytes = largeResultBytes;
         this.services = services;
@@ -146,6 +151,12 @@ final class JavaSession {
     private void sendResults(int runTimeMs, boolean hasRefusal, long[] briefcaseSizes) throws IOException {
         beginFrame(output, Frame.RESULTS).writeInt(runTimeMs);
         output.writeBoolean(hasRefusal);
+        for (Map.Entry<String, byte[]> jar = compiledJars.poll(); jar != null; jar = compiledJars.poll()) {
+            output.writeBoolean(true);
+            output.writeString(jar.getKey());
+            output.writeBytes(jar.getValue());
+        }
+        output.writeBoolean(false);
         JavaProtocol.writeStrings(output, batch.slowCodeHashes);
         JavaProtocol.writeStrings(output, batch.destructiveCodeHashes);
         for (int index = 0; index < batch.getTaskCount(); index++) {

@@ -1,5 +1,8 @@
 package io.postrider.script.javaworker;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.Map;
 import io.postrider.script.jvm.JavaRuntime;
 import io.postrider.script.v8.WorkerMain;
 import io.postrider.script.v8.WorkerOptions;
@@ -16,13 +19,14 @@ import java.util.concurrent.TimeUnit;
 public final class JavaWorkerMain {
     private final WorkerOptions options;
     private final ProcessServices services;
+    private final Queue<Map.Entry<String, byte[]>> compiledJars = new ConcurrentLinkedQueue<>();
     private int startedSessionCount;
     private int endedSessionCount;
 
     private JavaWorkerMain(WorkerOptions options, PrintStream nodeOutput) {
         this.options = options;
         Watchdog watchdog = new Watchdog(() -> nodeOutput.println(WorkerProtocol.STUCK_LINE));
-        services = new ProcessServices(options.limits(), watchdog, JavaRuntime.createFactory(options.limits()));
+        services = new ProcessServices(options.limits(), watchdog, JavaRuntime.createFactory(options.limits(), (codeHash, jar) -> compiledJars.add(Map.entry(codeHash, jar))));
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -36,7 +40,7 @@ public final class JavaWorkerMain {
     }
 
     private synchronized void startSession(SocketChannel socket) {
-        JavaSession session = new JavaSession(socket, options.largeResultBytes(), services);
+        JavaSession session = new JavaSession(socket, options.largeResultBytes(), services, compiledJars);
         Thread.ofPlatform().name("script-session-" + startedSessionCount++).start(() -> {
             session.serveRequests();
             endSession();

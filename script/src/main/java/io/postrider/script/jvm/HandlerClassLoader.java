@@ -1,5 +1,6 @@
 package io.postrider.script.jvm;
 
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.ScriptThread;
@@ -45,7 +46,7 @@ final class HandlerClassLoader extends ClassLoader {
     private static final int MAX_EXPANDED_JAR_BYTES = 64 << 20;
     private static final ClassDesc SCRIPT_THREAD = ClassDesc.of(ScriptThread.class.getName());
     private static final Set<String> RUNTIME_CLASS_NAMES =
-            Set.of(ScriptThread.class.getName(), OrderedCollections.class.getName(), Scalars.class.getName());
+            Set.of(ScriptThread.class.getName(), OrderedCollections.class.getName(), Scalars.class.getName(), NestedArrays.class.getName());
 
     private final Map<String, byte[]> filesByPath;
     private final String handlerClassName;
@@ -53,18 +54,13 @@ final class HandlerClassLoader extends ClassLoader {
     /** The loader that new groups of this code use. */
     private final AtomicReference<HandlerClassLoader> current;
 
-    /** Throws {@link IllegalArgumentException} if the source does not compile or the jar cannot be read. */
-    HandlerClassLoader(GroupCode code) {
+    /** Throws {@link IllegalArgumentException} if the jar cannot be read. */
+    HandlerClassLoader(String handlerClassName, byte[] jar) {
         super(NAME, HandlerClassLoader.class.getClassLoader());
         filesByPath = new HashMap<>();
-        handlerClassName = code.className();
+        this.handlerClassName = handlerClassName;
         current = new AtomicReference<>(this);
-        if (code.language() == GroupCode.Language.JAVA_JAR) {
-            readJar(code.content());
-        } else {
-            SourceCompiler.compileSource(code.className(), new String(code.content(), StandardCharsets.UTF_8))
-                    .forEach((className, content) -> filesByPath.put(getClassPath(className), content));
-        }
+        readJar(jar);
     }
 
     private HandlerClassLoader(HandlerClassLoader previous) {
@@ -174,7 +170,7 @@ final class HandlerClassLoader extends ClassLoader {
         }
     }
 
-    private static String getClassPath(String className) {
+    static String getClassPath(String className) {
         return className.replace('.', '/') + ".class";
     }
 
@@ -189,6 +185,10 @@ final class HandlerClassLoader extends ClassLoader {
 
         @Override
         public void accept(CodeBuilder builder, CodeElement element) {
+            if (element instanceof NewMultiArrayInstruction instruction) {
+                NestedArrays.replaceInstruction(builder, instruction);
+                return;
+            }
             if (element instanceof LabelTarget target) {
                 earlierLabels.add(target.label());
             } else if (element instanceof BranchInstruction branch && earlierLabels.contains(branch.target())) {

@@ -1,5 +1,8 @@
 package io.postrider.script.jvm;
 
+import io.postrider.protocol.model.GroupCode;
+import java.nio.charset.StandardCharsets;
+import java.util.function.BiConsumer;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.Limits;
@@ -22,6 +25,7 @@ public final class JavaRuntime implements LanguageRuntime {
     private static final int MAX_FRAME_COUNT = 10;
 
     private final RecentCache<String, HandlerClassLoader> loadersByCodeHash;
+    private final BiConsumer<String, byte[]> jarListener;
     private final JavaContext context;
     private final RunMonitor monitor;
     /** An entry lasts while a shard or a slot refers to its definition. */
@@ -32,16 +36,17 @@ public final class JavaRuntime implements LanguageRuntime {
     private record Instance(HandlerClassLoader loader, HandlerGroup<Object> handlers, BriefcaseCodec codec) {}
 
     private JavaRuntime(
-            RecentCache<String, HandlerClassLoader> loadersByCodeHash, Limits limits, RunContext runContext) {
+            RecentCache<String, HandlerClassLoader> loadersByCodeHash, BiConsumer<String, byte[]> jarListener, Limits limits, RunContext runContext) {
+        this.jarListener = jarListener;
         this.loadersByCodeHash = loadersByCodeHash;
         context = new JavaContext(runContext, limits);
         monitor = runContext.getMonitor();
     }
 
-    /** Returns a factory of runtimes that share their loaded classes. */
-    public static Function<RunContext, JavaRuntime> createFactory(Limits limits) {
+    /** Returns a factory of runtimes that share their loaded classes. {@code jarListener} gets the code hash and jar of each compiled source. */
+    public static Function<RunContext, JavaRuntime> createFactory(Limits limits, BiConsumer<String, byte[]> jarListener) {
         RecentCache<String, HandlerClassLoader> loadersByCodeHash = new RecentCache<>(32);
-        return runContext -> new JavaRuntime(loadersByCodeHash, limits, runContext);
+        return runContext -> new JavaRuntime(loadersByCodeHash, jarListener, limits, runContext);
     }
 
     @Override
@@ -49,7 +54,7 @@ public final class JavaRuntime implements LanguageRuntime {
         Instance instance = instances.get(definition);
         if (instance == null || instance.loader != instance.loader.getCurrent()) {
             HandlerClassLoader loader = loadersByCodeHash
-                    .get(definition.codeHash(), () -> new HandlerClassLoader(definition.code()))
+                    .get(definition.codeHash(), () -> createLoader(definition))
                     .getCurrent();
             instance = instancesByLoader.get(loader, () -> instantiateGroup(loader, definition));
             instances.put(definition, instance);
@@ -69,6 +74,16 @@ public final class JavaRuntime implements LanguageRuntime {
                                 frame.getFileName(),
                                 frame.getLineNumber()))
                 .collect(Collectors.joining("\n"));
+    }
+
+    private HandlerClassLoader createLoader(GroupDefinition definition) {
+        GroupCode code = definition.code();
+        byte[] jar = code.content();
+        if (code.language() == GroupCode.Language.JAVA_SOURCE) {
+            jar = SourceCompiler.compileSource(code.className(), new String(code.content(), StandardCharsets.UTF_8));
+            jarListener.accept(definition.codeHash(), jar);
+        }
+        return new HandlerClassLoader(code.className(), jar);
     }
 
     @SuppressWarnings("unchecked")

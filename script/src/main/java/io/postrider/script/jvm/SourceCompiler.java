@@ -1,5 +1,7 @@
 package io.postrider.script.jvm;
 
+import java.util.zip.ZipOutputStream;
+import java.util.zip.ZipEntry;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.script.resource.ClassArchive;
 import java.io.ByteArrayOutputStream;
@@ -30,8 +32,8 @@ import javax.tools.ToolProvider;
 final class SourceCompiler {
     private SourceCompiler() {}
 
-    /** Returns class files by binary name. Throws {@link IllegalArgumentException} with the compiler's errors. */
-    static Map<String, byte[]> compileSource(String className, String text) {
+    /** Returns a jar of the class files. Throws {@link IllegalArgumentException} with the compiler's errors. */
+    static byte[] compileSource(String className, String text) {
         JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
         if (compiler == null) {
             throw new IllegalArgumentException("this node's Java runtime has no compiler; attach a jar instead");
@@ -48,7 +50,7 @@ final class SourceCompiler {
                 compiler.getStandardFileManager(diagnostics, Locale.ROOT, StandardCharsets.UTF_8))) {
             if (compiler.getTask(Writer.nullWriter(), files, diagnostics, options, null, List.of(source))
                     .call()) {
-                return files.classFiles;
+                return createJar(files.classFiles);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -58,6 +60,17 @@ final class SourceCompiler {
                 .map(diagnostic ->
                         fileName + ":" + diagnostic.getLineNumber() + ": " + diagnostic.getMessage(Locale.ROOT))
                 .collect(Collectors.joining("\n")));
+    }
+
+    private static byte[] createJar(Map<String, byte[]> classFiles) throws IOException {
+        ByteArrayOutputStream jar = new ByteArrayOutputStream();
+        try (ZipOutputStream stream = new ZipOutputStream(jar)) {
+            for (Map.Entry<String, byte[]> file : classFiles.entrySet()) {
+                stream.putNextEntry(new ZipEntry(HandlerClassLoader.getClassPath(file.getKey())));
+                stream.write(file.getValue());
+            }
+        }
+        return jar.toByteArray();
     }
 
     private static String findProtocolPath() {

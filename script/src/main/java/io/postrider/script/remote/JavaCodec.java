@@ -1,5 +1,6 @@
 package io.postrider.script.remote;
 
+import io.postrider.script.worker.RecentCache;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
@@ -34,6 +35,9 @@ final class JavaCodec implements BatchCodec {
     private static final int DEFINITION_OVERHEAD_BYTES = 512;
     private static final int MAX_COPIED_VALUE_BYTES = 256;
     private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    /** The sources that workers have compiled, which takes a new process over a second. */
+    private static final RecentCache<String, byte[]> JARS_BY_CODE_HASH = new RecentCache<>(64);
 
     private final SlotTable slots;
     private final IntArrayList unloads = new IntArrayList();
@@ -99,6 +103,9 @@ final class JavaCodec implements BatchCodec {
             if (input.readBoolean()) {
                 HeapGuard.BUDGET.recordRefusal(0);
             }
+            while (input.readBoolean()) {
+                JARS_BY_CODE_HASH.put(input.readString(), input.readBytes());
+            }
             batch.slowCodeHashes.addAll(JavaProtocol.readStrings(input));
             batch.destructiveCodeHashes.addAll(JavaProtocol.readStrings(input));
             for (int timeMs = input.readVarInt(); timeMs != 0; timeMs = input.readVarInt()) {
@@ -162,13 +169,19 @@ final class JavaCodec implements BatchCodec {
         Integer number = definitionNumbers.putIfAbsent(definition, definitionNumbers.size());
         output.writeVarInt(number != null ? number : definitionNumbers.size() - 1);
         if (number == null) {
-            GroupCode code = codeHashes.add(definition.codeHash()) ? definition.code() : KNOWN_CODE;
+            GroupCode code = codeHashes.add(definition.codeHash()) ? selectCode(definition) : KNOWN_CODE;
             JavaProtocol.DEFINITION_CODEC.write(output, definition.withCode(code));
             definitionBytes += DEFINITION_OVERHEAD_BYTES + code.getByteCount() + LiveGroup.getParams(definition).length;
         }
         BriefcaseChange briefcase = load.briefcase();
         JavaProtocol.writeBriefcase(output, briefcase, this::writeValue);
         slots.addEntry(load).byteCount = briefcase == null ? 0 : Briefcase.measureChange(briefcase);
+    }
+
+    private static GroupCode selectCode(GroupDefinition definition) {
+        GroupCode code = definition.code();
+        byte[] jar = JARS_BY_CODE_HASH.find(definition.codeHash());
+        return jar == null ? code : new GroupCode(GroupCode.Language.JAVA_JAR, jar, code.className(), code.handlerMask());
     }
 
     private void writeValue(byte[] value) {

@@ -94,9 +94,12 @@ final class LongRun {
         return elapsedNs - stoppedAtNs > durationNs + Math.min(classLoadingNs, MAX_CLASS_LOADING_NS) ? stop : null;
     }
 
+    boolean hasLargeAllocation() {
+        return THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes > LARGE_ALLOCATION_BYTES;
+    }
+
     /** Garbage is not limited. A run is stopped if the retained heap grows and the run allocated that much itself. */
-    @Nullable
-    String findMemoryViolation() {
+    private @Nullable String findMemoryViolation() {
         long limitBytes = Math.max(HeapMeter.MAX_HEAP_BYTES / 8, (HeapMeter.MAX_HEAP_BYTES - minRetainedBytes) / 4);
         allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
         if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {

@@ -11,6 +11,7 @@ public final class ScriptThread extends Thread {
     private static final long STACK_BYTES = 4 << 20;
     private static final int RESULT_DELAY_TICKS = 25;
     private static final long ABANDON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long PREEMPTIVE_ABANDON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ScriptExecutor executor;
     private final ProcessServices services;
@@ -97,7 +98,7 @@ public final class ScriptThread extends Thread {
     void superviseRun() {
         if (abandoned) {
             // The delay lets the failure of the run reach the node first.
-            if (++abandonedTickCount > RESULT_DELAY_TICKS && longRun != null && longRun.findMemoryViolation() != null) {
+            if (++abandonedTickCount > RESULT_DELAY_TICKS && longRun != null && longRun.hasLargeAllocation()) {
                 services.watchdog().reportStuck();
             }
             return;
@@ -111,9 +112,10 @@ public final class ScriptThread extends Thread {
         } else {
             longRun.update(executor.isPreemptive(), isProbing());
 
-            RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
-            if (ignoredStop != null && services.watchdog().tryAbandonThread()) {
+            RunStoppedError ignoredStop = longRun.findIgnoredStop(executor.isPreemptive() ? PREEMPTIVE_ABANDON_DELAY_NS : ABANDON_DELAY_NS);
+            if (ignoredStop != null) {
                 abandonRun(runId, ignoredStop);
+ services.watchdog().checkAbandonedCount();
             }
         }
     }

@@ -44,12 +44,11 @@ public final class Watchdog {
         threads.remove(scriptThread);
     }
 
-    /** Refuses beyond a bound, so that uninterruptible runs cannot take every core. */
-    boolean tryAbandonThread() {
-        if (threads.stream().filter(ScriptThread::isAbandoned).count() >= MAX_ABANDONED_THREADS) {
+    /** Has the process replaced beyond a bound, so that uninterruptible runs cannot take every core. */
+    void checkAbandonedCount() {
+        if (threads.stream().filter(ScriptThread::isAbandoned).count() > MAX_ABANDONED_THREADS) {
             reportStuck();
         }
-        return !isStuck;
     }
 
     void reportStuck() {
