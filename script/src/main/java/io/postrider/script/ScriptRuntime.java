@@ -1,6 +1,5 @@
 package io.postrider.script;
 
-import io.postrider.script.remote.WorkerMode;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
@@ -15,6 +14,7 @@ import io.postrider.protocol.value.Values;
 import io.postrider.script.remote.CodePreparer;
 import io.postrider.script.remote.JavaEngines;
 import io.postrider.script.remote.JavaScriptEngines;
+import io.postrider.script.remote.WorkerMode;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.RecentCache;
 import io.postrider.transport.TransportLoop;

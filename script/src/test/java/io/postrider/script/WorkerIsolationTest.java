@@ -81,6 +81,43 @@ class WorkerIsolationTest {
     }
 
     @Test
+    void abortInQuarantineKeepsTheSlotsOfTheSharedWorker() {
+        try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT)) {
+            HandlerEngine engine = runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE);
+            HandlerWorker shared = engine.openWorker(true);
+            GroupDefinition faulty = Fixtures.defineGroup("{ onMessage() { '7'.repeat(2e8).split(''); } }");
+            assertThat(runUntilNotEvicted(shared, COUNTER, Values.encode(0))).isInstanceOf(TaskResult.Committed.class);
+
+            assertThat(runUntilNotEvicted(engine.openQuarantineWorker(), faulty, Values.encode(0)))
+                    .isEqualTo(new TaskResult.Preempted(0, 0));
+
+            WorkBatch batch = createBatch(Values.encode(0));
+            Fixtures.runBatch(shared, batch);
+            assertThat(batch.results.getFirst())
+                    .usingRecursiveComparison()
+                    .isEqualTo(new TaskResult.Committed(0, 1, new BriefcaseChange.Whole(Values.encode(43)), List.of()));
+        }
+    }
+
+    @Test
+    void nestedArraysKeepTheirJavaSemantics() {
+        GroupDefinition definition = defineJavaGroup("""
+                Check[][][] partial = new Check[2][3][];
+                long[][][] complete = new long[2][3][4];
+                if (partial.length != 2 || partial[1].length != 3 || partial[1][2] != null
+                        || complete[1][2].length != 4 || complete[0] == complete[1]) {
+                    throw new AssertionError("wrong dimensions");
+                }
+                try {
+                    throw new AssertionError(new int[0][-1]);
+                } catch (NegativeArraySizeException expected) {
+                }""");
+        HandlerWorker worker = Fixtures.ENGINE.openWorker(false);
+        assertThat(runUntilNotEvicted(worker, definition, Values.encode(0))).isInstanceOf(TaskResult.Committed.class);
+        Fixtures.LOOP.execute(worker::close);
+    }
+
+    @Test
     void standbyWorkerOfJavaGroupsStartsNoJavaScriptProcess() {
         List<ProcessHandle> earlierChildren = ProcessHandle.current().children().toList();
         GroupDefinition definition = defineJavaGroup("");

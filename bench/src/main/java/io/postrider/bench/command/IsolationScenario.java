@@ -1,7 +1,5 @@
 package io.postrider.bench.command;
 
-import java.util.Set;
-import java.util.Collections;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
 import io.postrider.bench.campaign.PhaseRecord;
@@ -22,16 +20,16 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(
-        name = "isolation",
-        description = "The campaign's latency while other mailboxes run a faulty handler.")
+@Command(name = "isolation", description = "The campaign's latency while other mailboxes run a faulty handler.")
 final class IsolationScenario extends Scenario {
     private static final int FULL_RATE = 200_000;
     private static final int FULL_MAILBOX_COUNT = 20_000;
@@ -104,8 +102,8 @@ final class IsolationScenario extends Scenario {
                         .toList())
                 .join();
         Sender sender = client.openSender(cluster.getPrefix() + "faulty").join();
-        PhaseRecord record =
-                campaign.runPhase(phase, LoadObserver.NONE, running -> sendMessages(sender, names, running, handler.equals("decoding")));
+        PhaseRecord record = campaign.runPhase(
+                phase, LoadObserver.NONE, running -> sendMessages(sender, names, running, handler.equals("decoding")));
         sender.close().join();
         client.deleteMailbox(Selector.of(names), true).join();
         return record.load();
@@ -120,7 +118,9 @@ final class IsolationScenario extends Scenario {
                 dueMicros += intervalMs * RunClock.MILLISECOND) {
             RunClock.sleepUntil(dueMicros);
             for (int index = 0; index < batchSize; index++) {
-                sender.send(names.get(sentCount++ % names.size()), hasHugeBodies ? Collections.nCopies(HUGE_BODY_SET_COUNT, Set.of()) : sentCount);
+                sender.send(
+                        names.get(sentCount++ % names.size()),
+                        hasHugeBodies ? Collections.nCopies(HUGE_BODY_SET_COUNT, Set.of()) : sentCount);
             }
         }
     }

@@ -34,6 +34,9 @@ public final class WorkBatch {
     /** The code of a run that filled the worker's heap, or could only be stopped by discarding every slot. */
     public final List<String> destructiveCodeHashes = new ArrayList<>();
 
+    /** Whether the worker's whole process ended, so that other workers were lost too. */
+    public boolean hasLostProcess;
+
     private List<Task> tasks = new ArrayList<>();
 
     /** Lengthens the time after which the worker cuts a task short. */
@@ -101,6 +104,7 @@ public final class WorkBatch {
         results.clear();
         slowCodeHashes.clear();
         destructiveCodeHashes.clear();
+        hasLostProcess = false;
         // Storing a reference in an old object costs a memory fence and work for the collector.
         tasks = new ArrayList<>(tasks.size());
     }

@@ -1,13 +1,13 @@
 package io.postrider.core.mailbox;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.postrider.core.handler.Effect;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,9 @@ final class EffectOrder {
     void addEntry(OutboxEntry entry) {
         controlCount += entry.isSend() ? 0 : 1;
         scopesByGroup.computeIfAbsent(entry.group(), _ -> new Scope()).addEntry(entry, controlCount);
-        scopesByTarget.computeIfAbsent(entry.getTarget().mailbox(), _ -> new Scope()).addEntry(entry, controlCount);
+        scopesByTarget
+                .computeIfAbsent(entry.getTarget().mailbox(), _ -> new Scope())
+                .addEntry(entry, controlCount);
         if (entry.isSend() || isOwnDeletion(entry)) {
             mailboxScope.addEntry(entry, controlCount);
         }
@@ -99,7 +101,8 @@ final class EffectOrder {
 
     /** Returns whether the first control effect of {@code group} may start. The group must have one. */
     boolean isControlReleased(String group) {
-        return isReleased(Objects.requireNonNull(scopesByGroup.get(group)).barriers.getFirst());
+        return isReleased(
+                Objects.requireNonNull(scopesByGroup.get(group)).barriers.getFirst());
     }
 
     /** Returns the earliest control effect that may start before the earlier ones of other groups. */
@@ -131,6 +134,7 @@ final class EffectOrder {
     }
 
     private boolean isOwnDeletion(OutboxEntry entry) {
-        return entry.effect() instanceof Effect.DeleteMailbox delete && delete.mailbox().equals(mailboxName);
+        return entry.effect() instanceof Effect.DeleteMailbox delete
+                && delete.mailbox().equals(mailboxName);
     }
 }

@@ -1,10 +1,10 @@
 package io.postrider.core.mailbox;
 
-import java.util.Comparator;
 import io.postrider.core.handler.Effect;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -237,7 +237,9 @@ public final class Outbox {
         if (order == null) {
             order = new EffectOrder(mailbox.name);
             // The sort is stable, so a control effect precedes the send with its index.
-            streamEntries().sorted(Comparator.comparingLong(OutboxEntry::sendIndex)).forEachOrdered(order::addEntry);
+            streamEntries()
+                    .sorted(Comparator.comparingLong(OutboxEntry::sendIndex))
+                    .forEachOrdered(order::addEntry);
         }
         return order;
     }

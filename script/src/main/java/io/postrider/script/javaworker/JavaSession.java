@@ -1,7 +1,5 @@
 package io.postrider.script.javaworker;
 
-import java.util.Queue;
-import java.util.Map;
 import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -21,6 +19,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -38,12 +38,17 @@ final class JavaSession {
     private final ProcessServices services;
     /** By code hash, the jars that no session has sent to the node yet. */
     private final Queue<Map.Entry<String, byte[]>> compiledJars;
+
     private final JavaRequestReader requests = new JavaRequestReader();
     private final WorkBatch batch = new WorkBatch();
     private final Semaphore completions = new Semaphore(0);
     private ByteWriter output = new ByteWriter();
 
-    JavaSession(SocketChannel socket, long largeResultBytes, ProcessServices services, Queue<Map.Entry<String, byte[]>> compiledJars) {
+    JavaSession(
+            SocketChannel socket,
+            long largeResultBytes,
+            ProcessServices services,
+            Queue<Map.Entry<String, byte[]>> compiledJars) {
         this.compiledJars = compiledJars;
         this.socket = socket;
         this.largeResultBytes = largeResultBytes;

@@ -1,8 +1,5 @@
 package io.postrider.script.javaworker;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.Map;
 import io.postrider.script.jvm.JavaRuntime;
 import io.postrider.script.v8.WorkerMain;
 import io.postrider.script.v8.WorkerOptions;
@@ -12,7 +9,10 @@ import io.postrider.script.worker.Watchdog;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.channels.SocketChannel;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /** The process that runs a node's Java handlers, so that they cannot exhaust the node's heap. See journal/java-worker.md. */
@@ -26,7 +26,11 @@ public final class JavaWorkerMain {
     private JavaWorkerMain(WorkerOptions options, PrintStream nodeOutput) {
         this.options = options;
         Watchdog watchdog = new Watchdog(() -> nodeOutput.println(WorkerProtocol.STUCK_LINE));
-        services = new ProcessServices(options.limits(), watchdog, JavaRuntime.createFactory(options.limits(), (codeHash, jar) -> compiledJars.add(Map.entry(codeHash, jar))));
+        services = new ProcessServices(
+                options.limits(),
+                watchdog,
+                JavaRuntime.createFactory(
+                        options.limits(), (codeHash, jar) -> compiledJars.add(Map.entry(codeHash, jar))));
     }
 
     public static void main(String[] arguments) throws IOException {

@@ -1,7 +1,5 @@
 package io.postrider.script.jvm;
 
-import java.lang.classfile.instruction.NewMultiArrayInstruction;
-import io.postrider.protocol.model.GroupCode;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.ScriptThread;
 import java.io.ByteArrayInputStream;
@@ -19,9 +17,9 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,8 +43,11 @@ final class HandlerClassLoader extends ClassLoader {
 
     private static final int MAX_EXPANDED_JAR_BYTES = 64 << 20;
     private static final ClassDesc SCRIPT_THREAD = ClassDesc.of(ScriptThread.class.getName());
-    private static final Set<String> RUNTIME_CLASS_NAMES =
-            Set.of(ScriptThread.class.getName(), OrderedCollections.class.getName(), Scalars.class.getName(), NestedArrays.class.getName());
+    private static final Set<String> RUNTIME_CLASS_NAMES = Set.of(
+            ScriptThread.class.getName(),
+            OrderedCollections.class.getName(),
+            Scalars.class.getName(),
+            NestedArrays.class.getName());
 
     private final Map<String, byte[]> filesByPath;
     private final String handlerClassName;

@@ -1,10 +1,8 @@
 package io.postrider.script.jvm;
 
-import io.postrider.protocol.model.GroupCode;
-import java.nio.charset.StandardCharsets;
-import java.util.function.BiConsumer;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.handler.HandlerGroup;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.script.worker.LanguageRuntime;
 import io.postrider.script.worker.LiveGroup;
@@ -14,9 +12,11 @@ import io.postrider.script.worker.RunMonitor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -36,7 +36,10 @@ public final class JavaRuntime implements LanguageRuntime {
     private record Instance(HandlerClassLoader loader, HandlerGroup<Object> handlers, BriefcaseCodec codec) {}
 
     private JavaRuntime(
-            RecentCache<String, HandlerClassLoader> loadersByCodeHash, BiConsumer<String, byte[]> jarListener, Limits limits, RunContext runContext) {
+            RecentCache<String, HandlerClassLoader> loadersByCodeHash,
+            BiConsumer<String, byte[]> jarListener,
+            Limits limits,
+            RunContext runContext) {
         this.jarListener = jarListener;
         this.loadersByCodeHash = loadersByCodeHash;
         context = new JavaContext(runContext, limits);
@@ -44,7 +47,8 @@ public final class JavaRuntime implements LanguageRuntime {
     }
 
     /** Returns a factory of runtimes that share their loaded classes. {@code jarListener} gets the code hash and jar of each compiled source. */
-    public static Function<RunContext, JavaRuntime> createFactory(Limits limits, BiConsumer<String, byte[]> jarListener) {
+    public static Function<RunContext, JavaRuntime> createFactory(
+            Limits limits, BiConsumer<String, byte[]> jarListener) {
         RecentCache<String, HandlerClassLoader> loadersByCodeHash = new RecentCache<>(32);
         return runContext -> new JavaRuntime(loadersByCodeHash, jarListener, limits, runContext);
     }

@@ -31,7 +31,8 @@ public final class NestedArrays {
                 .invokestatic(
                         ClassDesc.of(NestedArrays.class.getName()),
                         "createArray",
-                        MethodTypeDesc.of(ConstantDescs.CD_Object, ConstantDescs.CD_int.arrayType(), ConstantDescs.CD_Class))
+                        MethodTypeDesc.of(
+                                ConstantDescs.CD_Object, ConstantDescs.CD_int.arrayType(), ConstantDescs.CD_Class))
                 .checkcast(instruction.arrayType());
     }
 

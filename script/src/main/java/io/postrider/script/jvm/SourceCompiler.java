@@ -1,7 +1,5 @@
 package io.postrider.script.jvm;
 
-import java.util.zip.ZipOutputStream;
-import java.util.zip.ZipEntry;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.script.resource.ClassArchive;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import javax.lang.model.SourceVersion;
 import javax.tools.Diagnostic;
 import javax.tools.DiagnosticCollector;

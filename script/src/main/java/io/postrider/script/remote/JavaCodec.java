@@ -1,6 +1,5 @@
 package io.postrider.script.remote;
 
-import io.postrider.script.worker.RecentCache;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
@@ -18,6 +17,7 @@ import io.postrider.script.javaworker.JavaProtocol;
 import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.LiveGroup;
+import io.postrider.script.worker.RecentCache;
 import io.postrider.transport.LocalSocket;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -181,7 +181,9 @@ final class JavaCodec implements BatchCodec {
     private static GroupCode selectCode(GroupDefinition definition) {
         GroupCode code = definition.code();
         byte[] jar = JARS_BY_CODE_HASH.find(definition.codeHash());
-        return jar == null ? code : new GroupCode(GroupCode.Language.JAVA_JAR, jar, code.className(), code.handlerMask());
+        return jar == null
+                ? code
+                : new GroupCode(GroupCode.Language.JAVA_JAR, jar, code.className(), code.handlerMask());
     }
 
     private void writeValue(byte[] value) {

@@ -33,12 +33,7 @@ public final class JavaScriptEngines implements AutoCloseable {
 
     /** Returns a worker for the loads and tasks whose slots satisfy {@code isOwnSlot}. */
     public HandlerWorker openWorker(TransportLoop loop, NodeInfo location, WorkerMode mode, IntPredicate isOwnSlot) {
-        return new RemoteWorker(
-                pool,
-                loop,
-                location,
-                mode,
-                isOwnSlot);
+        return new RemoteWorker(pool, loop, location, mode, isOwnSlot);
     }
 
     /** Returns a factory of preemptive workers that share one isolate, which stays open. */

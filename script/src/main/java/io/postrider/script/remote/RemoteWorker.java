@@ -314,6 +314,7 @@ final class RemoteWorker implements HandlerWorker {
                 }
             }
             addCodeHash(batch, suspectTaskIndex, batch.destructiveCodeHashes);
+            batch.hasLostProcess |= hasProcessEnded;
             completeBatch();
         }
 

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -46,11 +45,18 @@ final class WorkerProcess {
     private volatile boolean isKilled;
     private volatile boolean isKilledExternally;
 
-    /** {@code onStuck} is told on another thread if the process asks to be replaced. */
-    WorkerProcess(WorkerKind kind, Limits limits, boolean isDedicated, Consumer<WorkerProcess> onStuck) {
+    /** Its methods are called on another thread. */
+    interface Listener {
+        void onWarning(WorkerProcess process, int isolateCount);
+
+        /** The process asks to be replaced. */
+        void onStuck(WorkerProcess process);
+    }
+
+    WorkerProcess(WorkerKind kind, Limits limits, boolean isDedicated, int spareIsolateCount, Listener listener) {
         Thread.ofPlatform().name("worker-monitor").daemon().start(() -> {
             try {
-                runProcess(kind, limits, isDedicated, onStuck);
+                runProcess(kind, limits, isDedicated, spareIsolateCount, listener);
             } catch (IOException | InterruptedException | URISyntaxException exception) {
                 isUsable = false;
                 LOGGER.error("Cannot start the handler worker: {}", exception.getMessage());
@@ -79,7 +85,8 @@ final class WorkerProcess {
         var _ = process.thenAccept(started -> started.toHandle().destroyForcibly());
     }
 
-    private void runProcess(WorkerKind kind, Limits limits, boolean isDedicated, Consumer<WorkerProcess> onStuck)
+    private void runProcess(
+            WorkerKind kind, Limits limits, boolean isDedicated, int spareIsolateCount, Listener listener)
             throws IOException, InterruptedException, URISyntaxException {
         // Only this user can enter the directory.
         Path socket = Files.createTempDirectory(
@@ -87,7 +94,7 @@ final class WorkerProcess {
                 .resolve("socket");
         try {
             OomKills oomKills = new OomKills();
-            Process child = startProcess(kind, socket, limits, isDedicated);
+            Process child = startProcess(kind, socket, limits, isDedicated, spareIsolateCount);
             process.complete(child);
             deleteStaleDirectories();
             try (BufferedReader lines = child.inputReader()) {
@@ -96,7 +103,10 @@ final class WorkerProcess {
                         socketPath.complete(socket);
                     } else if (line.equals(WorkerProtocol.STUCK_LINE)) {
                         LOGGER.warn("Replacing handler worker {}, because a run does not stop", child.pid());
-                        onStuck.accept(this);
+                        listener.onStuck(this);
+                    } else if (line.startsWith(WorkerProtocol.WARNING_PREFIX)) {
+                        listener.onWarning(
+                                this, Integer.parseInt(line.substring(WorkerProtocol.WARNING_PREFIX.length())));
                     }
                 }
             }
@@ -115,7 +125,8 @@ final class WorkerProcess {
         }
     }
 
-    private static Process startProcess(WorkerKind kind, Path socket, Limits limits, boolean isDedicated)
+    private static Process startProcess(
+            WorkerKind kind, Path socket, Limits limits, boolean isDedicated, int spareIsolateCount)
             throws IOException, URISyntaxException {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
@@ -131,7 +142,8 @@ final class WorkerProcess {
                         Math.clamp(NODE_HEAP_MIB / 3, 256, 2048),
                         Math.clamp(NODE_HEAP_MIB, 768, Integer.MAX_VALUE),
                         limits,
-                        HeapGuard.BUDGET.getLargeResultBytes())
+                        HeapGuard.BUDGET.getLargeResultBytes(),
+                        spareIsolateCount)
                 .formatArguments());
         if (isDedicated) {
             command.addAll(0, List.of("nice", "-n", "5"));

@@ -74,6 +74,10 @@ final class RunSupervisor {
         return isBusy;
     }
 
+    synchronized boolean isIgnoringStop() {
+        return isBusy && stop != null && readTimes().measureMutatorMs(stopTime) > WorkerProtocol.TICK_MS;
+    }
+
     boolean isProbing() {
         return isProbe && isBusy;
     }

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +19,17 @@ final class Session extends Thread {
     /** V8 allows itself 1 MiB, and calls Java code from there. */
     private static final long STACK_BYTES = 4 << 20;
 
-    private final SocketChannel socket;
+    final CompletableFuture<SocketChannel> connection = new CompletableFuture<>();
+    final CompletableFuture<Isolate> createdIsolate = new CompletableFuture<>();
+
     private final WorkerOptions options;
     private final SessionWatchdog watchdog;
     private final ByteBuffer header =
             ByteBuffer.allocateDirect(1 + 2 * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     private @Nullable RunSupervisor supervisor;
 
-    Session(SocketChannel socket, WorkerOptions options, SessionWatchdog watchdog) {
+    Session(WorkerOptions options, SessionWatchdog watchdog) {
         super(null, null, "script-worker", STACK_BYTES);
-        this.socket = socket;
         this.options = options;
         this.watchdog = watchdog;
     }
@@ -36,7 +38,7 @@ final class Session extends Thread {
     public void run() {
         try (Isolate isolate = new Isolate(
                         options, () -> Objects.requireNonNull(supervisor).reportProgress(), this::requestAdmission);
-                socket) {
+                SocketChannel socket = awaitConnection(isolate)) {
             RunSupervisor runs = new RunSupervisor(isolate, socket, options.maxHeapMib());
             supervisor = runs;
             watchdog.addSupervisor(runs);
@@ -55,6 +57,11 @@ final class Session extends Thread {
         }
     }
 
+    private SocketChannel awaitConnection(Isolate isolate) {
+        createdIsolate.complete(isolate);
+        return connection.join();
+    }
+
     private void serveRequest(Isolate isolate, RunSupervisor runs) throws IOException, JavetException {
         readFully(header.clear().limit(2 * Integer.BYTES));
         int byteCount = header.getInt(0);
@@ -68,7 +75,7 @@ final class Session extends Thread {
         header.putInt((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
         ByteBuffer[] frame = {header.flip(), isolate.getOutput(0, resultBytes)};
         while (frame[0].hasRemaining() || frame[1].hasRemaining()) {
-            socket.write(frame);
+            connection.join().write(frame);
         }
     }
 
@@ -82,7 +89,7 @@ final class Session extends Thread {
                 if (stop == null) {
                     runs.abortSession("the engine failed: " + exception.getMessage());
                 }
-                if (!socket.isOpen()) {
+                if (!connection.join().isOpen()) {
                     throw new IOException(exception);
                 }
             }
@@ -117,7 +124,7 @@ final class Session extends Thread {
 
     private void readFully(ByteBuffer buffer) throws IOException {
         while (buffer.hasRemaining()) {
-            if (socket.read(buffer) < 0) {
+            if (connection.join().read(buffer) < 0) {
                 throw new EOFException();
             }
         }

@@ -18,6 +18,8 @@ final class SessionWatchdog implements Runnable {
     private static final int TICKS_PER_MEMORY_CHECK = 32;
     private static final Path STATUS_FILE = Path.of("/proc/self/status");
 
+    final SessionStarter sessions;
+
     private final WorkerOptions options;
     private final List<RunSupervisor> supervisors = new CopyOnWriteArrayList<>();
     /** Set by each request. While requests keep arriving, the thread keeps ticking and none has to wake it. */
@@ -25,10 +27,12 @@ final class SessionWatchdog implements Runnable {
 
     private volatile @Nullable Thread sleepingThread;
     private boolean hasStuckThread;
+    private int ignoredStopCount;
     private int tickCount;
 
     SessionWatchdog(WorkerOptions options) {
         this.options = options;
+        sessions = new SessionStarter(options, this);
     }
 
     void addSupervisor(RunSupervisor supervisor) {
@@ -92,6 +96,8 @@ final class SessionWatchdog implements Runnable {
     private boolean runTick() {
         boolean isBusy = false;
         boolean hasLongStep = false;
+        int previousIgnoredStopCount = ignoredStopCount;
+        ignoredStopCount = 0;
         for (RunSupervisor supervisor : supervisors) {
             if (!supervisor.runTick() && !hasStuckThread) {
                 hasStuckThread = true;
@@ -99,6 +105,11 @@ final class SessionWatchdog implements Runnable {
             }
             isBusy |= supervisor.isBusy();
             hasLongStep |= supervisor.hasLongStep();
+            ignoredStopCount += supervisor.isIgnoringStop() ? 1 : 0;
+        }
+        if (ignoredStopCount > previousIgnoredStopCount && supervisors.size() > 1) {
+            System.out.println(WorkerProtocol.WARNING_PREFIX.concat(Integer.toString(supervisors.size())));
+            sessions.ensureSpareSessions(ignoredStopCount - previousIgnoredStopCount);
         }
         if ((hasLongStep || (isBusy && ++tickCount % TICKS_PER_MEMORY_CHECK == 0))
                 && readResidentMib() > options.maxResidentMib()) {

@@ -26,7 +26,10 @@ public final class WorkerMain {
         Isolate.configureEngine(options);
         SessionWatchdog watchdog = new SessionWatchdog(options);
         new Thread(watchdog, "watchdog").start();
-        acceptConnections(options, System.out, socket -> new Session(socket, options, watchdog).start());
+        watchdog.sessions
+                .ensureSpareSessions(options.spareIsolateCount())
+                .forEach(session -> session.createdIsolate.join());
+        acceptConnections(options, System.out, watchdog.sessions::serveConnection);
     }
 
     /** Makes a worker process of any language end with its node, or after an uncaught exception. */

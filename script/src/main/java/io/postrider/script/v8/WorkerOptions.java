@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * @param maxHeapMib the limit of each isolate's heap
  * @param maxResidentMib the limit of the process, which also covers the content of typed arrays
  * @param largeResultBytes the size of results at which a batch ends, and above which the node must admit a single one
+ * @param spareIsolateCount the isolates to create before the process reports that it is ready
  */
 public record WorkerOptions(
         Path socketPath,
@@ -18,7 +19,8 @@ public record WorkerOptions(
         int maxHeapMib,
         int maxResidentMib,
         Limits limits,
-        long largeResultBytes) {
+        long largeResultBytes,
+        int spareIsolateCount) {
     public List<String> formatArguments() {
         return Stream.of(
                         socketPath,
@@ -31,7 +33,8 @@ public record WorkerOptions(
                         limits.maxBriefcaseBytes(),
                         limits.handlerTimeoutMs(),
                         limits.maxOutboxBytes(),
-                        largeResultBytes)
+                        largeResultBytes,
+                        spareIsolateCount)
                 .map(Object::toString)
                 .toList();
     }
@@ -52,6 +55,7 @@ public record WorkerOptions(
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]),
                 limits,
-                Long.parseLong(arguments[10]));
+                Long.parseLong(arguments[10]),
+                Integer.parseInt(arguments[11]));
     }
 }

@@ -33,6 +33,9 @@ public final class WorkerProtocol {
     /** The line on standard output with which a process reports that it accepts connections. */
     public static final String READY_LINE = "ready";
 
+    /** Starts the line with which a process announces that it may need a successor. Its number of isolates follows. */
+    public static final String WARNING_PREFIX = "warning ";
+
     /** The line with which a process asks to be replaced, because one of its threads cannot be stopped. */
     public static final String STUCK_LINE = "stuck";
 

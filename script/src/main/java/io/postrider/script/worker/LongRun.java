@@ -16,6 +16,9 @@ final class LongRun {
     private static final ClassLoadingMXBean CLASS_LOADING = ManagementFactory.getClassLoadingMXBean();
     private static final long PREEMPTION_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** Collections pause every thread while they copy what a run retains, and its CPU time does not include them. */
+    private static final long PREEMPTION_BYTES = 16 << 20;
+
     /** The first use of a library class on a cold JVM can cost more than the whole timeout. */
     private static final long MAX_CLASS_LOADING_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -63,7 +66,7 @@ final class LongRun {
     void update(boolean preemptive, boolean isProbe) {
         long cpuNs = THREADS.getThreadCpuTime(threadId);
         long intervalNs = isProbe ? Watchdog.PROBE_NS : Watchdog.TICK_NS;
- long chargeNs = Math.max(cpuNs - lastCpuNs, isBlocked() ? intervalNs : 0);
+        long chargeNs = Math.max(cpuNs - lastCpuNs, isBlocked() ? intervalNs : 0);
         long classCount = CLASS_LOADING.getTotalLoadedClassCount();
         elapsedNs += chargeNs;
         classLoadingNs += classCount == lastClassCount ? 0 : chargeNs;
@@ -83,7 +86,10 @@ final class LongRun {
                     "run timed out after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs) + " ms; timeoutMs is "
                             + timeoutMs,
                     false);
-        } else if (preemptive && elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS) > (isProbe ? Watchdog.PROBE_NS : PREEMPTION_NS)) {
+        } else if (preemptive
+                && (allocatedBytes > PREEMPTION_BYTES
+                        || elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS)
+                                > (isProbe ? Watchdog.PROBE_NS : PREEMPTION_NS))) {
             stopRun("run exceeded its time slice", true);
         }
     }

@@ -10,8 +10,7 @@ public final class ScriptThread extends Thread {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScriptThread.class);
     private static final long STACK_BYTES = 4 << 20;
     private static final int RESULT_DELAY_TICKS = 25;
-    private static final long ABANDON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long PREEMPTIVE_ABANDON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long ABANDON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ScriptExecutor executor;
     private final ProcessServices services;
@@ -112,10 +111,10 @@ public final class ScriptThread extends Thread {
         } else {
             longRun.update(executor.isPreemptive(), isProbing());
 
-            RunStoppedError ignoredStop = longRun.findIgnoredStop(executor.isPreemptive() ? PREEMPTIVE_ABANDON_DELAY_NS : ABANDON_DELAY_NS);
+            RunStoppedError ignoredStop = longRun.findIgnoredStop(ABANDON_DELAY_NS);
             if (ignoredStop != null) {
                 abandonRun(runId, ignoredStop);
- services.watchdog().checkAbandonedCount();
+                services.watchdog().checkAbandonedCount();
             }
         }
     }

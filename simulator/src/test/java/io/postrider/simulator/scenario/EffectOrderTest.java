@@ -26,7 +26,8 @@ class EffectOrderTest {
     void effectsPassTheStuckEffectsOfAnotherGroup() {
         emitEffects(run -> createAndSend(run, "late"), run -> {
             createAndSend(run, "child");
-            run.emitEffect(new Effect.MoveMailbox("rig", Target.ofMachine(scenario.getMachine(1).getName())));
+            run.emitEffect(new Effect.MoveMailbox(
+                    "rig", Target.ofMachine(scenario.getMachine(1).getName())));
             scenario.history.emitMessage(run, "alerts", 20);
         });
         assertThat(alerts.events).hasSize(1);
@@ -39,7 +40,8 @@ class EffectOrderTest {
 
     @Test
     void sendWaitsForAnotherGroupsCreationOfItsDestination() {
-        emitEffects(run -> run.emitEffect(defineCreation("late")), run -> scenario.history.emitMessage(run, "late", 20));
+        emitEffects(
+                run -> run.emitEffect(defineCreation("late")), run -> scenario.history.emitMessage(run, "late", 20));
 
         drainFullMailbox();
         assertThat(scenario.history.findMailbox("late").events).hasSize(1);
@@ -73,7 +75,8 @@ class EffectOrderTest {
     private void emitEffects(Consumer<Run> stuckHandler, Consumer<Run> healthyHandler) {
         scenario.cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();
-            long sequence = invocation.message() == null ? 0 : invocation.message().sequence();
+            long sequence =
+                    invocation.message() == null ? 0 : invocation.message().sequence();
             if (sequence == 1 && invocation.definition().name().equals("stuck")) {
                 scenario.history.emitMessage(run, "full", 2000);
                 scenario.history.emitMessage(run, "full", 20);

@@ -218,7 +218,8 @@ class FaultyGroupTest {
                 scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
         scenario.scheduler.runFor(5000);
 
-        assertThat(mailboxes).allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());
+        assertThat(mailboxes)
+                .allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());
         scenario.finishAndCheck();
         Run lastRun = mailboxes.getLast().getGroup("loop").getLastRun();
         assertThat(lastRun.getInvocation().handler()).isEqualTo(Handler.REPLACE);

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.outbox;
 
-import java.util.IdentityHashMap;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
@@ -20,9 +19,8 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +43,10 @@ public final class OutboxDriver {
     private static final class ControlProgress {
         final IdentityHashMap<OutboxEntry, List<RouteSender>> sendersByControl = new IdentityHashMap<>(2);
         Cancellable call = Cancellable.NONE;
-        @Nullable OutboxEntry startedControl;
+
+        @Nullable
+        OutboxEntry startedControl;
+
         long startedSequence;
         boolean isPromotionProposed;
     }
@@ -148,7 +149,10 @@ public final class OutboxDriver {
 
     /** Unblocks {@code sender} once {@code control} is complete. */
     void awaitControl(Mailbox mailbox, OutboxEntry control, RouteSender sender) {
-        getProgress(mailbox).sendersByControl.computeIfAbsent(control, _ -> new ArrayList<>()).add(sender);
+        getProgress(mailbox)
+                .sendersByControl
+                .computeIfAbsent(control, _ -> new ArrayList<>())
+                .add(sender);
     }
 
     /** Confirmations only free memory, so they wait for the next entry. */

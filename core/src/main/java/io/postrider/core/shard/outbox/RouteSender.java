@@ -194,8 +194,9 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     }
 
     private void openChannel() {
-        long releasedCount =
-                unsent.stream().takeWhile(mailbox.getOrCreateOutbox()::isReleased).count();
+        long releasedCount = unsent.stream()
+                .takeWhile(mailbox.getOrCreateOutbox()::isReleased)
+                .count();
         awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
             if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL) {
                 opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(

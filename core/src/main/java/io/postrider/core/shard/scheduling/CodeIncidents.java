@@ -27,10 +27,14 @@ final class CodeIncidents {
     }
 
     void addIncident(String codeHash) {
+        addIncidents(codeHash, 1);
+    }
+
+    void addIncidents(String codeHash, int addedCount) {
         long nowMs = clockMs.getAsLong();
         removeExpired();
         History history = historyByCodeHash.get(codeHash);
-        int count = Math.min(minCount, history == null ? 1 : history.count + 1);
+        int count = Math.min(minCount, (history == null ? 0 : history.count) + addedCount);
         historyByCodeHash.put(codeHash, new History(count, nowMs + (count == minCount ? durationMs : windowMs)));
     }
 

@@ -1,7 +1,7 @@
 package io.postrider.core.shard.scheduling;
 
-import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -206,7 +206,9 @@ final class Lane {
     HandlerWorker getOrOpenWorker() {
         if (worker == null) {
             HandlerEngine engine = leadership.context.engine();
- worker = index == LanePolicy.QUARANTINE_LANE ? engine.openQuarantineWorker() : engine.openWorker(LanePolicy.isPreemptive(index));
+            worker = index == LanePolicy.QUARANTINE_LANE
+                    ? engine.openQuarantineWorker()
+                    : engine.openWorker(LanePolicy.isPreemptive(index));
         }
         return worker;
     }

@@ -77,7 +77,8 @@ public final class LanePolicy {
         for (String codeHash : lane.batch.destructiveCodeHashes) {
             timeouts.addIncident(codeHash);
             if (isPreemptive(lane.index)) {
-                lostWorkers.addIncident(codeHash);
+                preemptions.addIncidents(codeHash, 2);
+                lostWorkers.addIncidents(codeHash, lane.batch.hasLostProcess ? 2 : 1);
             }
         }
     }
@@ -136,8 +137,12 @@ public final class LanePolicy {
             return QUARANTINE_LANE;
         }
         // The repair of a group waits for the preemptions of those before it.
-        if (lane.index == QUARANTINE_LANE && lane.followsPreemption() && group.getReplacements().isEmpty() && isCrowded(lane)) {
-            lane.pause(Math.min(MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * (leadership.getMonotonicMs() - lane.batchStartMs)));
+        if (lane.index == QUARANTINE_LANE
+                && lane.followsPreemption()
+                && group.getReplacements().isEmpty()
+                && isCrowded(lane)) {
+            lane.pause(Math.min(
+                    MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * (leadership.getMonotonicMs() - lane.batchStartMs)));
         }
         boolean getsSecondTry =
                 lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
