@@ -58,3 +58,11 @@ it returns, and only a mailbox's first consumer may start early.
 | `DeletionTest`, `HeapLimitsTest` | The fault starts with the request, after the name is resolved; the successor is not asked | As strict: the outcome must still be `unknown`. |
 | `SendChannelTest`, `PlantedBugTest`, `OrderChecker` | Follow the polling client, moved classes and replays | As strict |
 | `WatchdogTest`, `WorkerCrashTest`, `RunLimitTest`, `HandlerTest`, `SandboxTest`, `JavaScriptReloadTest`, `HandlingChecker` | More faults, cases or exact lines | Stricter |
+
+## Changes in `144e13c5` and `84b8265f`
+
+| Check | Change | Verdict |
+|---|---|---|
+| `SerialEntriesTest` | Counts from the leader's last index instead of the applied one | The original was wrong: it counted the isolation probe that the previous message had caused. The change excused any number of uncommitted entries; it now excuses one. |
+| `ChannelApplierTest` | The shared token may take an operator's sender name again | It follows the documented rule, but had also lost the cases of lower and equal generations, which are restored. It did not ask what the displaced sender learns: `SENDER_EXPIRED` instead of `SENDER_FENCED`. |
+| `TestGroup`, `WorkerIsolationTest`, `StaleCatalogTest`, `IdleSubscriptionTest` | Bounds on repeats and waits | Stricter |

@@ -102,11 +102,17 @@ class ChannelApplierTest {
                 .isInstanceOf(OperationResult.ChannelState.class);
     }
 
-    @Test
-    void operatorTakesANameFromTheSharedTokenWithoutLockingItOut() {
-        openChannel(SenderIdentity.Kind.NAMED, 9, "device");
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 9})
+    void operatorTakesANameFromTheSharedTokenWithoutLockingItOut(int deviceGeneration) {
+        openChannel(SenderIdentity.Kind.NAMED, deviceGeneration, "device");
         int channelId =
                 ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 2, "operator")).channelId();
+        for (int generation = 1; generation <= 2; generation++) {
+            assertThat(openChannel(SenderIdentity.Kind.NAMED, generation, "device"))
+                    .hasFieldOrPropertyWithValue(
+                            "code", generation == 1 ? ErrorCode.SENDER_FENCED : ErrorCode.UNAUTHORIZED);
+        }
         assertThat(appendMessage(channelId, "device")).containsExactly(Reason.UNKNOWN_CHANNEL);
         assertThat(appendMessage(channelId, "")).isEmpty();
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 10, "device"))

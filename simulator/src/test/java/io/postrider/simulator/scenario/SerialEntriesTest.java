@@ -42,6 +42,8 @@ class SerialEntriesTest {
                     .getReplica()
                     .getStatus()
                     .lastLogIndex();
+            assertThat(firstIndex - scenario.history.getShadow(rig.shardId).getAppliedIndex())
+                    .isBetween(0L, 1L);
             probe.sendMessage(stream);
             scenario.waitUntilAnswered(stream);
             assertThat(rig.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(stream.messages.size());
