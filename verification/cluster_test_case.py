@@ -64,13 +64,14 @@ class Console:
 
 class ClusterTestCase(unittest.TestCase):
     maxDiff = None
+    expected_errors = ()  # Substrings of the errors that nodes may log.
 
     def create_cluster(self, machine_count=3, arguments=(), java_options="-Xmx512m", has_own_disks=False):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.enterContext(mock.patch.dict(os.environ, POSTRIDER_NODE_JAVA_OPTIONS=java_options))
         cluster = LocalCluster(self.directory / "cluster", machine_count, arguments, has_own_disks)
         self.cluster = self.enterContext(cluster)
-        self.addCleanup(self.print_node_errors)
+        self.addCleanup(self.assert_no_node_errors)
 
     def start_cluster(self, *arguments, **options):
         self.create_cluster(*arguments, **options)
@@ -79,10 +80,9 @@ class ClusterTestCase(unittest.TestCase):
         self.run_script = self.console.run_script
         self.run_script(SCRIPT_PRELUDE)
 
-    def print_node_errors(self):
-        for path in sorted(self.cluster.directory.glob("logs/*.log")):
-            for line in [line for line in path.read_text().splitlines() if "ERROR" in line or "Error" in line][:5]:
-                print(f"{path.name}: {line}")
+    def assert_no_node_errors(self):
+        errors = self.cluster.list_logged_errors()
+        self.assertEqual([error for error in errors if not any(text in error for text in self.expected_errors)], [])
 
     def open_console(self, cluster_file):
         return self.enterContext(closing(Console(cluster_file)))

@@ -2,6 +2,7 @@
 
 import glob
 import os
+import re
 import shutil
 import signal
 import socket
@@ -100,6 +101,11 @@ class LocalCluster:
     def free_disk(self, machine):
         (self.directory / machine / "filler").unlink()
         self.resize_disk(machine, DISK_BYTES)
+
+    def list_logged_errors(self):
+        """Returns each ERROR line with the next one, which names its exception."""
+        texts = (path.read_text() for path in sorted(self.directory.glob("logs/machine-*.log")))
+        return [error for text in texts for error in re.findall(r".* ERROR .*\n.*", text)]
 
     def get_status(self):
         return get_status(self.operator_file)

@@ -162,6 +162,7 @@ def shuffle_repeatedly(items):
 
 
 def record_history(options):
+    """Returns the errors that the nodes logged."""
     arguments = [f"--limit={name}={value}" for name, value in LIMITS.items()] + ["--allow-java-handlers"]
     arguments += [f"--nodes-per-machine={options.nodes_per_machine}", f"--failure-domain={options.failure_domain}"]
     has_own_disks = "fill_disk" in options.faults
@@ -173,6 +174,7 @@ def record_history(options):
             time.sleep(options.first_fault_seconds)
             FaultInjector(cluster, options).inject_faults(workload)
             future.result()
+        return cluster.list_logged_errors()
 
 
 if __name__ == "__main__":
@@ -188,5 +190,6 @@ if __name__ == "__main__":
     options.cluster = str(options.directory / "cluster/operator.json")
     options.output_directory = options.directory / "history"
     options.directory.mkdir(parents=True)
-    record_history(options)
+    node_errors = record_history(options)
+    print(f"the nodes logged {len(node_errors)} errors", *node_errors[:10], sep="\n")
     sys.exit(1 if check_directory(options.output_directory) else 0)

@@ -21,7 +21,7 @@ from commands import POSTRIDER, get_time_ms, save_record
 FAULT_SECONDS = 18
 PERIOD_SECONDS = 30
 COPY_PORT = 7500
-NODE_FAULTS = "kill kill_workers terminate pause slow reboot erase_disk restore_disk clone clock_jump".split()
+NODE_FAULTS = "kill kill_workers terminate pause slow load_cpu reboot erase_disk restore_disk clone clock_jump".split()
 NETWORK_FAULTS = "isolate isolate_from_nodes isolate_from_clients drop_outgoing drop_incoming cut_link".split()
 
 
@@ -114,6 +114,11 @@ class Machine:
         for _ in range(5 * FAULT_SECONDS):
             self.pause_node(0.15, pids)
             time.sleep(0.05)
+
+    def inject_load_cpu(self):
+        command = ["timeout", str(FAULT_SECONDS), "sha256sum", "/dev/zero"]
+        for process in [subprocess.Popen(command) for _ in range(2 * len(os.sched_getaffinity(0)))]:
+            process.wait()
 
     def pause_node(self, seconds, pids):
         signal_processes(pids, signal.SIGSTOP)

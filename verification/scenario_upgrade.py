@@ -37,6 +37,8 @@ EXPECTED_STATE = {
 
 @unittest.skipUnless(PREVIOUS_HOME, "set POSTRIDER_PREVIOUS_HOME to an installation of the previous release")
 class UpgradeScenario(ClusterTestCase):
+    expected_errors = ("this release reads only version 1",)
+
     def start_phase(self, executable, *arguments):
         script = Path(__file__).with_name("upgrade.js")
         command = [executable, "run", "--cluster", self.cluster.operator_file, script, *arguments]
