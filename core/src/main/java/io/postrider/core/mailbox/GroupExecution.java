@@ -67,6 +67,8 @@ public abstract class GroupExecution {
 
     /** The message that last threw after other runs. That attempt is not in the log. */
     public long failedOffset = NONE;
+    /** The error of the last failed attempt if that was a long run, so that the remaining attempts take seconds. */
+    public @Nullable String longRunFailure;
     /** The proposed offset when a run was last preempted. */
     public long preemptedOffset = NONE;
     /** The largest run count of the next task, or 0 for no limit. */
@@ -94,6 +96,7 @@ public abstract class GroupExecution {
     /** Forgets the scheduler of an earlier term. */
     public void clearExecution() {
         laneIndex = 0;
+        longRunFailure = null;
         completedRunCount = 0;
         handlerTimeMs = 0;
         slot = NONE;

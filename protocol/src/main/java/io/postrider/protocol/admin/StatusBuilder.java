@@ -248,6 +248,7 @@ final class StatusBuilder {
     private static String describeProblem(ShardReport.Problem problem) {
         String summary = switch (problem.kind()) {
             case SUSPENDED_GROUP -> "has the suspended group '" + problem.group() + "'";
+            case FAILING_GROUP -> "has the failing group '" + problem.group() + "'";
             case DEAD_LETTERS -> "has dead letters";
             case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
             case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";

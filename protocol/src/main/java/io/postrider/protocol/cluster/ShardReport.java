@@ -54,7 +54,8 @@ public record ShardReport(
             BACKLOG_NEAR_LIMIT,
             LAGGING_GROUP,
             STUCK_HANDLER,
-            HEAP_SHORTAGE
+            HEAP_SHORTAGE,
+            FAILING_GROUP
         }
     }
 

@@ -226,6 +226,19 @@ class FaultyGroupTest {
         assertThat(lastRun.getParent().getInvocation().definition().codeHash()).isEqualTo(oldCodeHash);
     }
 
+    @Test
+    void statusReportsTheFirstTimeoutUntilTheRepair() {
+        MailboxHistory loop = startLoopingGroups(1, GroupSpec.ErrorPolicy.SUSPEND, _ -> true).getFirst();
+        cluster.waitUntil("an attempt has failed", () -> loop.state.groups[0].failureCount == 1);
+
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons())
+                .containsExactly("mailbox 'loop/0' has the failing group 'loop': attempt 1 of 3 failed: the run exceeded timeoutMs 1000");
+
+        cluster.await(scenario.operator.replaceGroup(Selector.of("loop/0"), HandlerRuntime.defineGroup("loop", "version 2"), true));
+        scenario.waitUntilHandled("loop/0");
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons()).isEmpty();
+    }
+
     /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
     private List<MailboxHistory> startLoopingGroups(
             int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {

@@ -127,11 +127,19 @@ public final class ShardReporter {
     }
 
     private boolean isUnhealthy(Mailbox mailbox) {
-        return mailbox.findSuspendedGroup() != null
-                || !mailbox.getDeadLetters().isEmpty()
+        for (Group group : mailbox.groups) {
+            if (group.error != null || isFailing(group)) {
+                return true;
+            }
+        }
+        return !mailbox.getDeadLetters().isEmpty()
                 || mailbox.inbox.getByteCount() >= backlogWarningBytes
                 || isBacklogAboveShare(mailbox)
                 || growth.hasPausedGroup(mailbox);
+    }
+
+    private static boolean isFailing(Group group) {
+        return group.failureCount > 0 && group.longRunFailure != null;
     }
 
     private boolean isBacklogAboveShare(Mailbox mailbox) {
@@ -142,6 +150,9 @@ public final class ShardReporter {
         for (Group group : mailbox.groups) {
             if (group.error != null) {
                 problems.addProblem(Problem.Kind.SUSPENDED_GROUP, mailbox.name, group.getName(), group.error::message);
+            } else if (isFailing(group)) {
+                problems.addProblem(Problem.Kind.FAILING_GROUP, mailbox.name, group.getName(),
+                        () -> "attempt " + group.failureCount + " of " + Group.MAX_ATTEMPTS + " failed: " + group.longRunFailure);
             }
         }
         List<DeadLetter> letters = mailbox.getDeadLetters();

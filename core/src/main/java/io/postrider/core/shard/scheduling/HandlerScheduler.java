@@ -392,6 +392,7 @@ public final class HandlerScheduler {
 
     private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed, boolean isCommitFailure) {
         group.proposedFailureCount++;
+        group.longRunFailure = LanePolicy.isPreemptive(group.laneIndex) ? null : failed.message();
         if (group.countFailedAttempts() >= Group.MAX_ATTEMPTS
                 && handler == Handler.MESSAGE
                 && group.skipsFailingEvents()
