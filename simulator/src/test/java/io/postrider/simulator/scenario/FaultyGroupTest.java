@@ -228,13 +228,16 @@ class FaultyGroupTest {
 
     @Test
     void statusReportsTheFirstTimeoutUntilTheRepair() {
-        MailboxHistory loop = startLoopingGroups(1, GroupSpec.ErrorPolicy.SUSPEND, _ -> true).getFirst();
+        MailboxHistory loop =
+                startLoopingGroups(1, GroupSpec.ErrorPolicy.SUSPEND, _ -> true).getFirst();
         cluster.waitUntil("an attempt has failed", () -> loop.state.groups[0].failureCount == 1);
 
         assertThat(cluster.await(scenario.operator.getStatus()).reasons())
-                .containsExactly("mailbox 'loop/0' has the failing group 'loop': attempt 1 of 3 failed: the run exceeded timeoutMs 1000");
+                .containsExactly(
+                        "mailbox 'loop/0' has the failing group 'loop': attempt 1 of 3 failed: the run exceeded timeoutMs 1000");
 
-        cluster.await(scenario.operator.replaceGroup(Selector.of("loop/0"), HandlerRuntime.defineGroup("loop", "version 2"), true));
+        cluster.await(scenario.operator.replaceGroup(
+                Selector.of("loop/0"), HandlerRuntime.defineGroup("loop", "version 2"), true));
         scenario.waitUntilHandled("loop/0");
         assertThat(cluster.await(scenario.operator.getStatus()).reasons()).isEmpty();
     }

@@ -151,8 +151,12 @@ public final class ShardReporter {
             if (group.error != null) {
                 problems.addProblem(Problem.Kind.SUSPENDED_GROUP, mailbox.name, group.getName(), group.error::message);
             } else if (isFailing(group)) {
-                problems.addProblem(Problem.Kind.FAILING_GROUP, mailbox.name, group.getName(),
-                        () -> "attempt " + group.failureCount + " of " + Group.MAX_ATTEMPTS + " failed: " + group.longRunFailure);
+                problems.addProblem(
+                        Problem.Kind.FAILING_GROUP,
+                        mailbox.name,
+                        group.getName(),
+                        () -> "attempt " + group.failureCount + " of " + Group.MAX_ATTEMPTS + " failed: "
+                                + group.longRunFailure);
             }
         }
         List<DeadLetter> letters = mailbox.getDeadLetters();
