@@ -85,6 +85,8 @@
         <configuration>
           <!-- Some tests allocate until they are stopped. -->
           <argLine>${argLine} -Xmx768m</argLine>
+          <!-- One JVM per eight cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
     </plugins>
