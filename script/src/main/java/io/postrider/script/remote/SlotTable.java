@@ -80,8 +80,10 @@ final class SlotTable {
         checksum = sum;
     }
 
+    /** {@code slot} may be that of another language's task, which {@link SharedWorker} makes negative. */
     boolean hasEntry(int slot) {
-        return toWorkerSlot(slot) < entries.length && entries[toWorkerSlot(slot)] != null;
+        int index = toWorkerSlot(slot);
+        return index >= 0 && index < entries.length && entries[index] != null;
     }
 
     Entry getEntry(int slot) {

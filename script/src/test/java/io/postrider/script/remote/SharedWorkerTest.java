@@ -40,6 +40,15 @@ class SharedWorkerTest implements HandlerWorker {
     }
 
     @Test
+    void slotOfAnotherLanguageHasNoEntry() {
+        WorkBatch batch = submitTask(shared.openView(_ -> false), 1);
+        batch.getTask(0).mustCommit = true;
+        SlotTable slots = new SlotTable();
+        slots.prefetchValues(batch);
+        assertThat(slots.hasEntry(batch.getTask(0).slot)).isFalse();
+    }
+
+    @Test
     void closingUnloadsOnlyTheSlotsOfThatShard() {
         WorkBatch remaining = submitTask(shared.openView(_ -> true), 0);
         HandlerWorker view = shared.openView(_ -> true);
