@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** One child JVM that runs handlers. A thread of its own starts and observes it, so no method blocks. */
 final class WorkerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcess.class);
-    private static final String DIRECTORY_PREFIX = "postrider-worker-";
+    private static final String DIRECTORY_PREFIX = "postrider-worker-" + readPidNamespaceId() + "-";
     private static final Pattern DIRECTORY_NAME = Pattern.compile(DIRECTORY_PREFIX + "(\\d{1,9})-\\d+");
     private static final int SIGKILL_STATUS = 128 + 9;
     private static final int SIGTERM_STATUS = 128 + 15;
@@ -153,6 +153,15 @@ final class WorkerProcess {
         // A mailbox must see the same dates on every machine.
         builder.environment().put("TZ", "UTC");
         return builder.start();
+    }
+
+    /** Containers can share the temporary directory without seeing each other's processes. */
+    private static String readPidNamespaceId() {
+        try {
+            return Files.getAttribute(Path.of("/proc/self/ns/pid"), "unix:ino").toString();
+        } catch (IOException exception) {
+            return "0";
+        }
     }
 
     /** A directory remains if a node and its worker are killed together. */
