@@ -14,12 +14,12 @@ public final class Ownership {
 
     /**
      * Refuses a sender whose name another owner holds. A device can claim any generation, so a higher one counts only if its owner
-     * is the same or has a higher rank.
+     * is the same or may displace the other.
      */
     public static @Nullable Failure checkInstance(SenderIdentity current, SenderIdentity requested) {
         return current.owner().isEmpty()
                         || current.owner().equals(requested.owner())
-                        || (hasHigherRank(current, requested) && current.generation() > requested.generation())
+                        || (mayDisplace(current, requested) && current.generation() > requested.generation())
                 ? null
                 : createRefusal("sender", current.name(), current.owner(), requested.owner());
     }
@@ -27,12 +27,17 @@ public final class Ownership {
     /** Returns whether the sender name of {@code channel} passes to the owner of {@code requested}. */
     static boolean mayTakeName(Channel channel, SenderIdentity requested) {
         SenderIdentity current = channel.sender.identity();
-        // An operator's finished test under the name of a device must not lock that device out. HTTP cannot close a
-        // sender.
-        boolean isReleased = (channel.closed || requested.owner().equals(DeviceToken.SHARED.name()))
+        boolean isReleased = (channel.closed || mayDisplace(requested, current))
                 && current.owner().equals(Principal.OPERATOR_NAME)
                 && current.generation() < requested.generation();
         return current.kind() == SenderIdentity.Kind.NAMED && (isReleased || hasHigherRank(requested, current));
+    }
+
+    /** An operator's test under the name of a device must not lock that device out, and HTTP cannot close a sender. */
+    private static boolean mayDisplace(SenderIdentity newer, SenderIdentity older) {
+        return hasHigherRank(newer, older)
+                || (newer.owner().equals(DeviceToken.SHARED.name())
+                        && older.owner().equals(Principal.OPERATOR_NAME));
     }
 
     private static boolean hasHigherRank(SenderIdentity first, SenderIdentity second) {

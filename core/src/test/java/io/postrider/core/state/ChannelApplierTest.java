@@ -102,6 +102,16 @@ class ChannelApplierTest {
                 .isInstanceOf(OperationResult.ChannelState.class);
     }
 
+    /** After a refusal the sender would assume an expiry, and take the name back. */
+    @Test
+    void displacedOperatorMayReadTheNewerGeneration() {
+        SenderIdentity operator = createSender(1, 1, "operator");
+        assertThat(Ownership.checkInstance(createSender(1, 2, "device"), operator))
+                .isNull();
+        assertThat(Ownership.checkInstance(createSender(1, 2, "gateway"), operator))
+                .isNotNull();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 9})
     void operatorTakesANameFromTheSharedTokenWithoutLockingItOut(int deviceGeneration) {
