@@ -23,7 +23,8 @@ public final class SequenceReporter {
     /** Several polls must fit into the time after which the cluster gives up on a client. */
     private static final int RETRY_INTERVAL_MS = 400;
 
-    private static final int PRESSURE_DELAYS_PER_ANSWER = 3;
+    private static final int PRESSURE_DELAYS_PER_ANSWER = 24;
+    private static final long MAX_ANSWER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(360);
 
     /** Passes the messages that the application has sent on other threads to their channels. */
     public Runnable messageCollector = () -> {};
@@ -112,7 +113,8 @@ public final class SequenceReporter {
                 pollQueries(client, queries.stream().map(this::answerQuery).toList());
             };
             // Each owner has one query in flight, so a later answer saves its packets too.
-            long delayNs = lastAnswerAtNs + PRESSURE_DELAYS_PER_ANSWER * loop.getPressureDelayNs() - loop.getNanoTime();
+            long intervalNs = Math.min(PRESSURE_DELAYS_PER_ANSWER * loop.getPressureDelayNs(), MAX_ANSWER_INTERVAL_NS);
+            long delayNs = lastAnswerAtNs + intervalNs - loop.getNanoTime();
             if (delayNs > 0) {
                 timer = loop.schedule(delayNs, TimeUnit.NANOSECONDS, answer);
             } else {
