@@ -16,10 +16,8 @@ import java.util.Arrays;
 public class Inbox {
     private static final long[] EMPTY = new long[1];
     private static final int MIN_CAPACITY = 8;
-    private static final int REFERENCES_PER_CACHE_LINE = 8;
-    private static final int MAX_PREFETCHED_REFERENCES = 256;
 
-    private final MessageStore store;
+    final MessageStore store;
     private long[] ring = EMPTY;
 
     /** The ring's length minus 1, or 0 without a ring. With it, reading a slot does not wait for the array's header. */
@@ -70,25 +68,20 @@ public class Inbox {
         return ring[getIndex(offset)];
     }
 
+    /** Covers three cache lines without a branch. The processor prefetches the rest of a longer range by itself. */
     long prefetchOldestReferences() {
-        if (firstOffset == nextOffset) {
-            return 0;
-        }
-        long sum = 0;
-        long lastOffset = Math.min(nextOffset, firstOffset + MAX_PREFETCHED_REFERENCES) - 1;
-        for (long offset = firstOffset; offset < lastOffset; offset += REFERENCES_PER_CACHE_LINE) {
-            sum += getReference(offset);
-        }
-        return sum + getReference(lastOffset);
+        return getReference(firstOffset) + getReference((firstOffset + nextOffset) >>> 1) + getReference(nextOffset);
     }
 
-    int prefetchRecord(long offset) {
-        return offset >= firstOffset && offset < getPredictedOffset() ? store.prefetchRecord(getReference(offset)) : 0;
-    }
-
-    /** Does nothing unless the last record follows {@code offset}. */
-    int prefetchLastRecord(long offset) {
-        return prefetchRecord(Math.max(offset + 1, getPredictedOffset() - 1));
+    /**
+     * Adds the references of the first and the last record from {@code offset} to the {@code count} in {@code references}, and
+     * returns the new count. The processor could not predict branches here, so it always writes two elements.
+     */
+    int collectOuterReferences(long offset, long[] references, int count) {
+        long endOffset = getPredictedOffset();
+        references[count] = getReference(offset);
+        references[count + 1] = getReference(endOffset - 1);
+        return offset < firstOffset ? count : count + Math.max(0, Math.min((int) (endOffset - offset), 2));
     }
 
     public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
@@ -207,8 +200,11 @@ public class Inbox {
 
     /** Releases the events below {@code offset}. An offset past the end leaves the inbox empty at that offset. */
     public void releaseBefore(long offset) {
-        for (long end = Math.min(offset, nextOffset); firstOffset < end; firstOffset++) {
-            byteCount -= store.release(getReference(firstOffset));
+        for (long end = Math.min(offset, nextOffset); firstOffset < end; ) {
+            int index = getIndex(firstOffset);
+            int count = (int) Math.min(end - firstOffset, ring.length - index);
+            byteCount -= store.releaseRecords(ring, index, index + count);
+            firstOffset += count;
         }
         if (offset > nextOffset) {
             firstOffset = offset;
@@ -237,11 +233,16 @@ public class Inbox {
         long endOffset = fromOffset;
         int length = 0;
         while (endOffset < nextOffset && length < maxBytes) {
-            length += store.prefetchRecord(getReference(endOffset++));
+            length += store.getLength(getReference(endOffset++));
         }
         ByteWriter records = new ByteWriter(length);
-        for (long offset = fromOffset; offset < endOffset; offset++) {
-            store.copyRecord(getReference(offset), records);
+        for (long offset = fromOffset; offset < endOffset; ) {
+            int index = getIndex(offset);
+            int count = (int) Math.min(endOffset - offset, Math.min(Prefetcher.BATCH_SIZE, ring.length - index));
+            store.prefetchRecords(ring, index, index + count);
+            for (long end = offset + count; offset < end; offset++) {
+                store.copyRecord(getReference(offset), records);
+            }
         }
         return new MailboxPart.Events(fromOffset, endOffset, records.toSlice());
     }

@@ -8,6 +8,7 @@ import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class MessageStore {
     private long chargedRecordCount;
     /** The live bytes by page index. Releases reach pages at random, and this array stays in the processor's cache. */
     private int[] pageLiveBytes = new int[1];
+
+    /** The buffers by page index, for the same reason. */
+    private @Nullable ByteBuffer[] pageBuffers = new ByteBuffer[1];
 
     private boolean pinned;
 
@@ -101,7 +105,7 @@ public final class MessageStore {
 
     long addRecord(byte[] source, int offset, int length) {
         long reference = allocateRecord(selectPage(length, false), length);
-        getPage(reference).buffer.put(getPosition(reference), source, offset, length);
+        getBuffer(reference).put(getPosition(reference), source, offset, length);
         return source[offset + EventRecord.KIND] == Handler.MESSAGE.ordinal() ? reference : reference | NOT_MESSAGE;
     }
 
@@ -110,13 +114,19 @@ public final class MessageStore {
         return length != 0 ? length : getPage(reference).usedBytes;
     }
 
-    /** Reads the first and last bytes of a record, so that a loop can overlap its cache misses, and returns its length. */
-    int prefetchRecord(long reference) {
-        int length = getLength(reference);
-        int position = getPosition(reference);
-        ByteBuffer buffer = getPage(reference).buffer;
-        checksum += buffer.get(position) + buffer.get(position + length / 2) + buffer.get(position + length - 1);
-        return length;
+    /** Reads the first, middle and last byte of each record, so that their cache misses overlap. */
+    void prefetchRecords(long[] references, int fromIndex, int toIndex) {
+        long sum = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
+            long reference = references[index];
+            int position = getPosition(reference);
+            int halfLength = ((int) reference & FIELD_MASK) >> 1;
+            ByteBuffer buffer = getBuffer(reference);
+            sum += buffer.get(position)
+                    + buffer.get(position + halfLength)
+                    + buffer.get(position + Math.max(0, 2 * halfLength - 1));
+        }
+        checksum = sum;
     }
 
     public boolean isMessage(long reference) {
@@ -126,20 +136,36 @@ public final class MessageStore {
     public void copyRecord(long reference, ByteWriter destination) {
         int length = getLength(reference);
         int position = destination.reserve(length);
-        getPage(reference).buffer.get(getPosition(reference), destination.getArray(), position, length);
+        getBuffer(reference).get(getPosition(reference), destination.getArray(), position, length);
     }
 
     /** Returns the length of the released record. */
     int release(long reference) {
-        int length = getLength(reference);
-        int pageIndex = getPageIndex(reference);
-        pageLiveBytes[pageIndex] -= length;
-        recordCount--;
-        liveBytes -= length;
-        if (pageLiveBytes[pageIndex] == 0) {
-            releaseIfUnused(getPage(reference));
+        return (int) releaseRecords(new long[] {reference}, 0, 1);
+    }
+
+    /** Returns the total length of the released records. */
+    long releaseRecords(long[] references, int fromIndex, int toIndex) {
+        int[] liveBytesByPage = pageLiveBytes;
+        long byteCount = 0;
+        boolean hasReleasedPage = false;
+        for (int index = fromIndex; index < toIndex; index++) {
+            long reference = references[index];
+            int length = getLength(reference);
+            int remainingBytes = liveBytesByPage[getPageIndex(reference)] - length;
+            liveBytesByPage[getPageIndex(reference)] = remainingBytes;
+            byteCount += length;
+            if (remainingBytes == 0) {
+                releaseIfUnused(getPage(reference));
+                hasReleasedPage = true;
+            }
         }
-        return length;
+        recordCount -= toIndex - fromIndex;
+        liveBytes -= byteCount;
+        if (hasReleasedPage) {
+            chargeRecords();
+        }
+        return byteCount;
     }
 
     /** While pinned, the references that existed at the call stay readable after their release. */
@@ -178,7 +204,7 @@ public final class MessageStore {
         }
         int length = getLength(reference);
         long copy = allocateRecord(selectPage(length, true), length);
-        getPage(copy).buffer.put(getPosition(copy), source.buffer, getPosition(reference), length);
+        getBuffer(copy).put(getPosition(copy), source.buffer, getPosition(reference), length);
         release(reference);
         return copy | (reference & NOT_MESSAGE);
     }
@@ -192,6 +218,7 @@ public final class MessageStore {
         pages.clear();
         freeIndexes.clear();
         pageLiveBytes = new int[1];
+        pageBuffers = new ByteBuffer[1];
         appendPage = null;
         compactionPage = null;
         liveBytes = 0;
@@ -248,9 +275,11 @@ public final class MessageStore {
             freeIndexes.add(pages.size());
             pages.add(null);
             pageLiveBytes = IntArrays.grow(pageLiveBytes, pages.size());
+            pageBuffers = ObjectArrays.grow(pageBuffers, pages.size());
         }
         Page page = new Page(freeIndexes.popInt(), allocator.allocatePage(byteCount));
         pages.set(page.index, page);
+        pageBuffers[page.index] = page.buffer;
         chargeRecords();
         return page;
     }
@@ -258,10 +287,15 @@ public final class MessageStore {
     private void releaseIfUnused(Page page) {
         if (pageLiveBytes[page.index] == 0 && !page.pinned && page != appendPage && page != compactionPage) {
             pages.set(page.index, null);
+            pageBuffers[page.index] = null;
             freeIndexes.add(page.index);
             chargeRecords();
             allocator.releasePage(page.buffer);
         }
+    }
+
+    private ByteBuffer getBuffer(long reference) {
+        return Objects.requireNonNull(pageBuffers[getPageIndex(reference)]);
     }
 
     private Page getPage(long reference) {

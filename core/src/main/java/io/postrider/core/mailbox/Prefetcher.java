@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.WorkBatch;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Loads the objects that a batch will use into the processor's cache.
  *
  * <p>Almost every mailbox of a batch misses the cache several times in a chain. Each pass here follows one more
- * reference than the previous one, so its misses are independent and overlap. See journal/apply-path.md.
+ * reference than the previous one, so its misses are independent and overlap. The processor looks ahead only a few
+ * hundred instructions, so each pass is a short loop of its own. See journal/apply-path.md.
  */
 public final class Prefetcher {
     /** The number of mailboxes to load at once. Their objects fit in the second-level cache. */
@@ -17,6 +19,8 @@ public final class Prefetcher {
 
     /** Keeps the compiler from removing the loads. */
     public long checksum;
+
+    private final long[] references = new long[2 * BATCH_SIZE];
 
     /** Loads the positions of the next references, for mailboxes that are already in the cache. */
     public void prefetchRings(@Nullable Mailbox[] mailboxes, int count) {
@@ -30,10 +34,14 @@ public final class Prefetcher {
 
     public void prefetchGroups(@Nullable Mailbox[] mailboxes, int fromIndex, int toIndex) {
         long sum = 0;
-        for (int depth = 0; depth < 3; depth++) {
-            for (int index = fromIndex; index < toIndex; index++) {
-                Mailbox mailbox = mailboxes[index];
-                sum += mailbox == null ? 0 : readGroups(mailbox, depth);
+        for (int index = fromIndex; index < toIndex; index++) {
+            Mailbox mailbox = mailboxes[index];
+            sum += mailbox == null ? 0 : mailbox.prefetchFields();
+        }
+        prefetchGroupArrays(mailboxes, fromIndex, toIndex);
+        for (int index = fromIndex; index < toIndex; index++) {
+            for (Group group : getGroups(mailboxes[index])) {
+                sum += group.prefetchFields();
             }
         }
         checksum += sum;
@@ -42,11 +50,25 @@ public final class Prefetcher {
     /** Loads the replicated fields of the groups, their briefcases and the references of the oldest events. */
     public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
         prefetchColdFields(mailboxes, count);
+        prefetchGroupArrays(mailboxes, 0, count);
         long sum = 0;
-        for (int depth = 0; depth < 4; depth++) {
-            for (int index = 0; index < count; index++) {
-                Mailbox mailbox = mailboxes[index];
-                sum += mailbox == null ? 0 : readBriefcases(mailbox, depth);
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            sum += mailbox == null ? 0 : mailbox.prefetchOldestReferences();
+        }
+        for (int index = 0; index < count; index++) {
+            for (Group group : getGroups(mailboxes[index])) {
+                sum += group.prefetchReplicatedFields();
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            for (Group group : getGroups(mailboxes[index])) {
+                sum += group.briefcase == null ? 0 : group.briefcase.getByteCount();
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            for (Group group : getGroups(mailboxes[index])) {
+                sum += group.briefcase == null ? 0 : group.briefcase.prefetch();
             }
         }
         checksum += sum;
@@ -64,7 +86,7 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    public void prefetchForSnapshot(@Nullable Mailbox[] mailboxes, int count) {
+    public void prefetchForSnapshot(MessageStore store, @Nullable Mailbox[] mailboxes, int count) {
         prefetchBriefcases(mailboxes, count);
         prefetchOutboxes(mailboxes, count);
         long sum = 0;
@@ -75,18 +97,42 @@ public final class Prefetcher {
             }
         }
         checksum += sum;
-    }
-
-    /** Loads the first {@link #BATCH_SIZE} groups with their next events. */
-    public void prefetchForTasks(Iterable<Group> groups) {
-        long sum = 0;
-        for (int depth = 0; depth < 4; depth++) {
-            Iterator<Group> iterator = groups.iterator();
-            for (int count = 0; count < BATCH_SIZE && iterator.hasNext(); count++) {
-                sum += readForTask(iterator.next(), depth);
+        // Most mailboxes have few events, whose misses overlap only with those of other mailboxes.
+        int referenceCount = 0;
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            if (mailbox != null) {
+                referenceCount = mailbox.collectOuterReferences(mailbox.getFirstOffset(), references, referenceCount);
             }
         }
+        store.prefetchRecords(references, 0, referenceCount);
+    }
+
+    /** Loads the first {@link #BATCH_SIZE} groups with their next events. There must be at least one. */
+    public void prefetchForTasks(Collection<Group> queue) {
+        // A cast reads the object, so it must not be in the longer loop of the iterator.
+        Object[] groups = new Object[Math.min(BATCH_SIZE, queue.size())];
+        Iterator<?> iterator = queue.iterator();
+        for (int index = 0; index < groups.length; index++) {
+            groups[index] = iterator.next();
+        }
+        prefetchGroupFields(groups);
+        long sum = 0;
+        for (Object group : groups) {
+            sum += ((Group) group).mailbox.prefetchFields();
+        }
+        for (Object element : groups) {
+            Group group = (Group) element;
+            sum += group.mailbox.getReference(group.executedOffset);
+        }
         checksum += sum;
+        // Each batch of a sender is elsewhere in the store.
+        int referenceCount = 0;
+        for (Object element : groups) {
+            Group group = (Group) element;
+            referenceCount = group.mailbox.collectOuterReferences(group.executedOffset, references, referenceCount);
+        }
+        ((Group) groups[0]).mailbox.store.prefetchRecords(references, 0, referenceCount);
     }
 
     public void prefetchColdFields(@Nullable Mailbox[] mailboxes, int count) {
@@ -101,10 +147,8 @@ public final class Prefetcher {
     /** Loads the fields of {@link #BATCH_SIZE} groups, and the mailboxes of those that will commit. */
     public void prefetchForResults(List<Group> groups, WorkBatch batch, int fromIndex) {
         int toIndex = Math.min(groups.size(), fromIndex + BATCH_SIZE);
+        prefetchGroupFields(groups.subList(fromIndex, toIndex).toArray());
         long sum = 0;
-        for (int index = fromIndex; index < toIndex; index++) {
-            sum += groups.get(index).prefetchFields();
-        }
         for (int index = fromIndex; index < toIndex; index++) {
             if (batch.getTask(index).mustCommit) {
                 Mailbox mailbox = groups.get(index).mailbox;
@@ -114,48 +158,28 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    private static long readGroups(Mailbox mailbox, int depth) {
-        if (depth < 2) {
-            return depth == 0 ? mailbox.prefetchFields() : mailbox.groups.length;
-        }
+    private void prefetchGroupFields(Object[] groups) {
         long sum = 0;
-        for (Group group : mailbox.groups) {
-            sum += group.prefetchFields();
+        for (Object group : groups) {
+            sum += ((Group) group).prefetchFields();
         }
-        return sum;
+        checksum += sum;
     }
 
-    private static long readBriefcases(Mailbox mailbox, int depth) {
-        if (depth == 0) {
-            return mailbox.groups.length + mailbox.prefetchOldestReferences();
-        }
+    private void prefetchGroupArrays(@Nullable Mailbox[] mailboxes, int fromIndex, int toIndex) {
         long sum = 0;
-        for (Group group : mailbox.groups) {
-            if (depth == 1) {
-                sum += group.prefetchReplicatedFields();
-            } else if (group.briefcase != null) {
-                sum += depth == 2 ? group.briefcase.getByteCount() : group.briefcase.prefetch();
-            }
+        for (int index = fromIndex; index < toIndex; index++) {
+            sum += getGroups(mailboxes[index]).length;
         }
-        return sum;
+        checksum += sum;
+    }
+
+    private static Group[] getGroups(@Nullable Mailbox mailbox) {
+        return mailbox == null ? Mailbox.NO_GROUPS : mailbox.groups;
     }
 
     private static long readForSnapshot(Mailbox mailbox, int depth) {
         long sum = mailbox.channels.prefetchState(depth);
-        // Most mailboxes have few events, whose misses overlap only with those of other mailboxes.
-        sum += mailbox.prefetchRecord(mailbox.getFirstOffset() + depth);
         return sum + (depth == 0 ? mailbox.name.hashCode() + mailbox.requests.getEntryCount() : mailbox.name.length());
-    }
-
-    private static long readForTask(Group group, int depth) {
-        return switch (depth) {
-            case 0 -> group.prefetchFields();
-            case 1 -> group.mailbox.prefetchFields();
-            case 2 -> group.mailbox.inbox.getReference(group.executedOffset);
-            // Each batch of a sender is elsewhere in the store.
-            default ->
-                (long) group.mailbox.prefetchRecord(group.executedOffset)
-                        + group.mailbox.prefetchLastRecord(group.executedOffset);
-        };
     }
 }

@@ -30,9 +30,11 @@ final class MailboxTable extends Long2ObjectOpenHashMap<Mailbox> {
             }
         }
         for (int index = 0; index < count; index++) {
-            Mailbox mailbox = (Mailbox) values[slots[index]];
-            results[index] = mailbox;
-            sum += mailbox == null ? 0 : mailbox.prefetchFields();
+            sum += values[slots[index]] instanceof Mailbox mailbox ? mailbox.prefetchFields() : 0;
+        }
+        // The instructions of a write barrier would leave fewer misses in flight in the previous loop.
+        for (int index = 0; index < count; index++) {
+            results[index] = (Mailbox) values[slots[index]];
         }
         checksum = sum;
     }

@@ -124,7 +124,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
             }
         }
         if (uncapturedCount > 0) {
-            prefetcher.prefetchForSnapshot(uncaptured, uncapturedCount);
+            prefetcher.prefetchForSnapshot(state.store, uncaptured, uncapturedCount);
         }
     }
 
