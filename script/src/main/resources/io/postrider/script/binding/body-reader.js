@@ -15,8 +15,8 @@ export class BodyReader {
 
   /** @param {Set<string>} keys */
   constructor(keys) {
-    /** @type {(key: string) => string} */
-    this.printRead = (key) => (keys.has(key) ? 'decoder.readValue(depth)' : 'decoder.skipUnreadValue(depth)');
+    /** @type {(key: string) => boolean} */
+    this.isUsed = (key) => keys.has(key);
   }
 
   /** @param {Decoder} decoder */
@@ -37,14 +37,15 @@ export class BodyReader {
 
   /** @param {number} length */
   addArrayReader(length) {
-    const reader = compileReader(`[${Array.from({ length }, (_, index) => this.printRead(String(index)))}]`);
+    const usage = Array.from({ length }, (_, index) => this.isUsed(String(index)));
+    const reader = compileReader(usage, (values) => `[${values}]`);
     this.arrayReaders[length] = reader;
     return reader;
   }
 
   /** @param {Shape} shape */
   addObjectReader(shape) {
-    const reader = compileShape(shape.keys, this.printRead);
+    const reader = compileShape(shape.keys, this.isUsed);
     this.objectReaders.set(shape, reader);
     return reader;
   }

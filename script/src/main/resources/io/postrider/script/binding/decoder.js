@@ -20,13 +20,41 @@ const shapes = new RangeCache(9, MAX_CACHED_KEY_BLOCK_BYTES, (reader, start, len
   return { keys, useCount: 0, read: null };
 });
 
-/** @type {(literal: string) => any} A literal allocates its final layout at once. */
-export const compileReader = (literal) => createFunction('decoder', 'depth', `return ${literal}`);
+/**
+ * Prints the statements that read `value<index>`. V8 inlines only the first few calls of readValue, and boxes the others' numbers.
+ * @param {boolean} isUsed @param {number} index
+ */
+const printRead = (isUsed, index) => `
+  let value${index};
+  tag = bytes[position];
+  if (tag >= ${SMALL_INTEGER}) { value${index} = tag - ${SMALL_INTEGER}; position += 1; }
+  else if (tag === ${INT32}) { value${index} = view.getInt32(position + 1, true); position += 5; }
+  else if (tag === ${FLOAT64}) { value${index} = view.getFloat64(position + 1, true); position += 9; }
+  else {
+    decoder.position = position;
+    value${index} = decoder.${isUsed ? 'readValue' : 'skipUnreadValue'}(depth);
+    position = decoder.position;
+  }`;
 
-/** @type {(keys: string[], printRead?: (key: string) => string) => ValueReader} */
-export function compileShape(keys, printRead = () => 'decoder.readValue(depth)') {
-  const fields = keys.map((key) => `${key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)}: ${printRead(key)}`);
-  return compileReader(`{${fields}}`);
+/**
+ * A literal allocates its final layout at once. An unused value becomes 0, which lets V8 store an array of numbers without boxes.
+ * @type {(usage: boolean[], printLiteral: (values: string[]) => string) => any}
+ */
+export const compileReader = (usage, printLiteral) =>
+  createFunction(
+    'decoder',
+    'depth',
+    `const { bytes, view } = decoder;
+    let { position } = decoder, tag;
+    ${usage.map(printRead).join('')}
+    decoder.position = position;
+    return ${printLiteral(usage.map((isUsed, index) => (isUsed ? `value${index}` : '0')))}`,
+  );
+
+/** @type {(keys: string[], isUsed?: (key: string) => boolean) => ValueReader} */
+export function compileShape(keys, isUsed = () => true) {
+  const names = keys.map((key) => (key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)));
+  return compileReader(keys.map(isUsed), (values) => `{${values.map((value, index) => `${names[index]}: ${value}`)}}`);
 }
 
 /** Decodes bodies and params. It skips attributes, and throws a TypeError or RangeError for invalid input. */
@@ -286,8 +314,6 @@ export class Decoder extends ByteReader {
       this.position++;
       this.skipContent();
     } else this.readValue(depth);
-    // A number lets V8 store an array of numbers without boxes.
-    return 0;
   }
 
   /** Skips a length and that many bytes. */
