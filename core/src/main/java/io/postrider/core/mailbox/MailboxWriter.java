@@ -67,13 +67,14 @@ public final class MailboxWriter {
         Outbox outbox = mailbox.outbox;
         if (outbox != null) {
             List<Route.Image> routes = new ArrayList<>();
-            List<OutboxEntry> entries = new ArrayList<>(outbox.getControls());
-            for (Route route : outbox.routes.values()) {
-                routes.add(route.toImage());
-                entries.addAll(route.entries);
-            }
+            // The view of the values and the empty queues would be cache misses.
+            outbox.routes.forEach((_, route) -> routes.add(route.toImage()));
             output.accept(new MailboxPart.OutboxRoutes(outbox.getCounters(), routes));
-            writeList(entries, OutboxEntry::getByteCount, MailboxPart.OutboxEntries::new);
+            if (mailbox.getOutboxBytes() > 0) {
+                List<OutboxEntry> entries = new ArrayList<>(outbox.getControls());
+                outbox.routes.forEach((_, route) -> entries.addAll(route.entries));
+                writeList(entries, OutboxEntry::getByteCount, MailboxPart.OutboxEntries::new);
+            }
         }
     }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     public static final long FIRST_ROUTE_ID = 1;
     static final int PREFETCH_DEPTH = 6;
+    static final int ROUTE_PREFETCH_DEPTH = 4;
 
     final NavigableMap<String, Route> routes = new TreeMap<>();
 
@@ -83,6 +84,19 @@ public final class Outbox {
             case 3 -> route.destination.length() + (route.entries.peekFirst() == null ? 0 : 1);
             case 4 -> route.entries.isEmpty() ? 0 : route.entries.getFirst().sendIndex();
             default -> route.entries.isEmpty() ? 0 : route.entries.getFirst().getByteCount();
+        };
+    }
+
+    /** Reads the objects at {@code depth} that a snapshot needs of an outbox with one route. The result has no meaning. */
+    long prefetchFirstRoute(int depth) {
+        Route route = lastUsedRoute;
+        if (depth == 0 || route == null || routes.isEmpty()) {
+            return controlTargetId + (route == null ? 0 : 1);
+        }
+        return switch (depth) {
+            case 1 -> route.id + (route.sender == null ? 0 : 1);
+            case 2 -> (long) route.destination.hashCode() + routes.firstKey().hashCode();
+            default -> route.destination.length();
         };
     }
 

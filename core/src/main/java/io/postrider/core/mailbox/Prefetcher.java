@@ -88,9 +88,8 @@ public final class Prefetcher {
 
     public void prefetchForSnapshot(MessageStore store, @Nullable Mailbox[] mailboxes, int count) {
         prefetchBriefcases(mailboxes, count);
-        prefetchOutboxes(mailboxes, count);
         long sum = 0;
-        for (int depth = 0; depth < 3; depth++) {
+        for (int depth = 0; depth < Outbox.ROUTE_PREFETCH_DEPTH; depth++) {
             for (int index = 0; index < count; index++) {
                 Mailbox mailbox = mailboxes[index];
                 sum += mailbox == null ? 0 : readForSnapshot(mailbox, depth);
@@ -179,7 +178,12 @@ public final class Prefetcher {
     }
 
     private static long readForSnapshot(Mailbox mailbox, int depth) {
-        long sum = mailbox.channels.prefetchState(depth);
-        return sum + (depth == 0 ? mailbox.name.hashCode() + mailbox.requests.getEntryCount() : mailbox.name.length());
+        long sum = mailbox.outbox == null ? 0 : mailbox.outbox.prefetchFirstRoute(depth);
+        return switch (depth) {
+            case 0 ->
+                sum + mailbox.channels.prefetchState(0) + mailbox.name.hashCode() + mailbox.requests.getEntryCount();
+            case 1, 2 -> sum + mailbox.channels.prefetchState(depth) + mailbox.name.length();
+            default -> sum;
+        };
     }
 }
