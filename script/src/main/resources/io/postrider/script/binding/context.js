@@ -188,7 +188,7 @@ const accessors = {
     return task.slot.briefcase;
   },
   set briefcase(value) {
-    task.slot.briefcase = value;
+    task.slot.replaceBriefcase(value);
   },
   get params() {
     return task.slot.definition.params;

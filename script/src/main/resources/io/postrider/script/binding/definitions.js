@@ -67,6 +67,8 @@ export class Code {
   addsPropertiesToTypedArrays = false;
   /** @type {Set<unknown>} The buffers of the modules, which outlast a briefcase's views of them. */
   moduleBuffers = new Set();
+  /** @type {import('./field-prefetch.js').FieldPrefetcher | null} */
+  fieldPrefetcher = null;
   readsSender = true;
   /** @type {BodyReader | null} Null if onMessage may read the whole body. */
   bodyReader = null;

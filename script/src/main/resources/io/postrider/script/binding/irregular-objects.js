@@ -4,10 +4,19 @@ import { isObject } from './format.js';
 
 /** @type {WeakSet<object>} The objects with explicitly defined properties. */
 export const irregularObjects = new WeakSet();
+let hasNewIrregularObject = false;
 
 /** @param {unknown} value */
 function markIrregular(value) {
   if (isObject(value)) irregularObjects.add(value);
+  hasNewIrregularObject = true;
+}
+
+/** Returns false unless `object` is irregular, and true if it became so since the previous call. @param {object} object */
+export function hasBecomeIrregular(object) {
+  if (!hasNewIrregularObject) return false;
+  hasNewIrregularObject = false;
+  return irregularObjects.has(object);
 }
 
 /** @type {(owner: any, name: string, selectObject: (receiver: unknown, values: unknown[], result: unknown) => unknown) => void} */

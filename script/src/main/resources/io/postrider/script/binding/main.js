@@ -4,6 +4,7 @@ import { taskState } from './context.js';
 import { beginStep, controlWords, host, limits, Phase, Word } from './control.js';
 import { BodyDecoder } from './byte-pool.js';
 import { Code, Definition, Handler, Refusal } from './definitions.js';
+import { mayHaveNewGetter } from './field-prefetch.js';
 import { restrictGlobals } from './intrinsics.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
@@ -112,6 +113,7 @@ function runTask(slot, taskPosition) {
       if (handlerIndex === TIMER) runExpirations(slot, readTimerNames(position, runCount), endTick);
       else runEvent(slot, handlerIndex);
     }
+    if (slot.loadFields !== null && mayHaveNewGetter(slot.briefcase)) slot.loadFields = null;
     code.runCount = (code.runCount + words[COMPLETED_COUNT]) & 0x3fffffff;
   }
   output.position = task.effectsEnd;
@@ -168,12 +170,17 @@ function failTask(thrown) {
 function prefetchBriefcases(firstIndex) {
   const { view } = batch.input;
   const endPosition = HEADER_BYTES + TASK_BYTES * Math.min(batch.taskCount, firstIndex + PREFETCH_TASK_COUNT);
+  const startPosition = HEADER_BYTES + TASK_BYTES * firstIndex;
   let checksum = 0;
   for (let depth = 0; depth < 2; depth++) {
-    for (let position = HEADER_BYTES + TASK_BYTES * firstIndex; position < endPosition; position += TASK_BYTES) {
+    for (let position = startPosition; position < endPosition; position += TASK_BYTES) {
       const slot = findSlot(view.getInt32(position, true));
-      if (slot !== null && (depth === 0 ? slot.isOpen : typeof slot.briefcase === 'string')) checksum++;
+      if (slot !== null && (depth === 0 ? slot.definition === null : typeof slot.briefcase === 'string')) checksum++;
     }
+  }
+  for (let position = startPosition; position < endPosition; position += TASK_BYTES) {
+    const slot = findSlot(view.getInt32(position, true));
+    if (slot?.loadFields?.(slot.briefcase)) checksum++;
   }
   batch.prefetchChecksum = checksum;
 }

@@ -105,12 +105,13 @@ export function runEvent(slot, handlerIndex) {
       throw new Refusal('createBriefcase returned undefined; an arrow function needs parentheses to return an object');
     }
     // A briefcase that is itself a constant could never change.
-    slot.briefcase =
-      isObject(briefcase) && definition.findTableOfObject(briefcase) ? structuredClone(briefcase) : briefcase;
+    slot.replaceBriefcase(
+      isObject(briefcase) && definition.findTableOfObject(briefcase) ? structuredClone(briefcase) : briefcase,
+    );
   }
   if (handlerIndex === Handler.REPLACE) {
     const migrated = handlers[handlerIndex]?.call(object, slot.briefcase, definition.params);
-    if (migrated !== undefined) slot.briefcase = migrated;
+    if (migrated !== undefined) slot.replaceBriefcase(migrated);
   } else handlers[handlerIndex]?.call(object, context);
   endRun(0);
 }

@@ -2,12 +2,14 @@ import { BriefcaseDecoder } from './briefcase-decoder.js';
 import { BriefcaseEncoder } from './briefcase-encoder.js';
 import { NativeMap } from './collections.js';
 import { limits } from './control.js';
+import { findFieldLoader } from './field-prefetch.js';
 import { MAX_INLINE_BYTES, MAX_INLINE_DEPTH, PageEncoder } from './page-encoder.js';
 import { PageStore } from './page-store.js';
 import { BriefcaseForm, output } from './protocol.js';
 
 /** @import { Decoder } from './decoder.js' */
 /** @import { Definition } from './definitions.js' */
+/** @import { FieldLoader } from './field-prefetch.js' */
 
 /** A smaller briefcase always stays decoded, because its encoded form would save little. */
 const MAX_UNCOUNTED_BYTES = 256;
@@ -40,6 +42,8 @@ export class Slot {
   /** @type {any} */
   briefcase = null;
   isOpen = false;
+  /** @type {FieldLoader | null} Valid from a commit until the briefcase is replaced or may have a getter. */
+  loadFields = null;
   /** The share of this slot in `decodedBytes`. */
   countedBytes = 0;
   /** @type {Uint8Array | null} A briefcase that was loaded as one value, until a run needs it. */
@@ -121,7 +125,7 @@ export class Slot {
       this.store = null;
       this.encoded = output.bytes.slice(wholeEncoder.start, output.position);
       this.closeBriefcase();
-    }
+    } else this.loadFields ??= findFieldLoader(this.definition, this.briefcase);
     return true;
   }
 
@@ -132,9 +136,15 @@ export class Slot {
     this.countedBytes = countedBytes;
   }
 
+  /** @param {unknown} briefcase */
+  replaceBriefcase(briefcase) {
+    this.briefcase = briefcase;
+    this.loadFields = null;
+  }
+
   closeBriefcase() {
     this.countBytes(0);
-    this.briefcase = null;
+    this.replaceBriefcase(null);
     this.isOpen = false;
   }
 }
