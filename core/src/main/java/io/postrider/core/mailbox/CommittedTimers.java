@@ -1,13 +1,13 @@
 package io.postrider.core.mailbox;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated timers of a group. They change in place, so that commits promote nothing to the old generation. */
 final class CommittedTimers {
-    private final Map<String, Entry> entriesByName = new TreeMap<>();
+    private final Map<String, Entry> entriesByName = new HashMap<>(2);
 
     private static final class Entry {
         long dueMs;
@@ -24,6 +24,7 @@ final class CommittedTimers {
     /** Returns the timers in the order of their names. */
     List<Timer> listTimers() {
         return entriesByName.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
                 .map(entry -> entry.getValue().toTimer(entry.getKey()))
                 .toList();
     }
