@@ -539,7 +539,7 @@ interface MailboxDescription extends MoveResult {
   outbox: number;
   deadLetterCount: number;
   channelCount: number;
-  movePhase: 'reserving' | 'copying' | 'departing' | null;
+  movePhase: 'queued' | 'reserving' | 'copying' | 'departing' | null;
   deleting: boolean;
   replicas: Required<Target>[];
   /** The messages accepted in the last one to two minutes, by the senders' sites. */

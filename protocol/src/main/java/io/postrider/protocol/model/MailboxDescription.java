@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The observable state of a mailbox. Backlogs count events.
  *
- * @param movePhase {@code reserving}, {@code copying} or {@code departing}; null without a move
+ * @param movePhase {@code queued}, {@code reserving}, {@code copying} or {@code departing}; null without a move
  * @param traffic messages accepted in the last one to two minutes, by the senders' sites
  * @param oldestUnhandledAgeMs the age of the oldest event in the backlog, or 0 without one
  * @param lastMessageAtMs when the last message was accepted, or 0 before the first

@@ -34,6 +34,7 @@ public final class MoveDriver {
 
     private final Leadership leadership;
     private final CleanupDriver cleanup;
+    private final MovePacer pacer;
     private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
 
@@ -42,6 +43,7 @@ public final class MoveDriver {
         this.scheduler = scheduler;
         this.outboxes = outboxes;
         this.cleanup = cleanup;
+        pacer = new MovePacer(leadership);
         heldAppends = new HeldAppendQueue(leadership);
     }
 
@@ -94,7 +96,7 @@ public final class MoveDriver {
             if (!mailbox.moves.isEmpty()) {
                 OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
                 servedMoves.put(mailbox.id, next);
-                next.start();
+                pacer.enqueueMove(next);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.postrider.core.shard.move;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.scheduling.LanePolicy;
+import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.state.Command;
@@ -36,20 +37,22 @@ public final class OutgoingMove {
     private static final long SLOW_ROUND_MS = 50;
 
     private static final long MAX_TIMER_WAIT_MS = 15_000;
+    private static final long MAX_PEAK_WAIT_MS = 1000;
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
 
     public final Mailbox mailbox;
     final long moveId;
     public final int destinationShardId;
-    public final long startMs;
 
     private final StreamWait streamWait;
     private final Leadership leadership;
     private final MoveDriver driver;
     private final HandlerWait handlerWait;
+    private final DeferredTask peakCheck;
 
-    private Phase phase = Phase.RESERVING;
+    private Phase phase = Phase.QUEUED;
+    private long startMs;
     private Cancellable reservation = Cancellable.NONE;
     private Cancellable stallCheck = Cancellable.NONE;
     private @Nullable MailboxTransfer transfer;
@@ -68,6 +71,7 @@ public final class OutgoingMove {
 
     /** The progress of the move. */
     enum Phase {
+        QUEUED,
         RESERVING,
         COPYING,
         DEPARTING,
@@ -84,13 +88,26 @@ public final class OutgoingMove {
         lastHandlerWaitMs = startMs;
         handlerWait = new HandlerWait(mailbox);
         streamWait = new StreamWait(leadership);
+        peakCheck = new DeferredTask(leadership, MovePacer.PEAK_CHECK_INTERVAL_MS, this::advance);
     }
 
     public String getPhaseName() {
         return phase.name().toLowerCase(Locale.ROOT);
     }
 
+    public long getElapsedMs() {
+        return leadership.getMonotonicMs() - startMs;
+    }
+
+    boolean isQueued() {
+        return phase == Phase.QUEUED;
+    }
+
     public long getLastProgressMs() {
+        if (isQueued()) {
+            // The queue advances with time alone.
+            return leadership.getMonotonicMs();
+        }
         return transfer == null ? startMs : Math.max(lastHandlerWaitMs, transfer.getLastProgressMs());
     }
 
@@ -99,6 +116,8 @@ public final class OutgoingMove {
     }
 
     void start() {
+        phase = Phase.RESERVING;
+        startMs = leadership.getMonotonicMs();
         for (Group group : mailbox.groups) {
             handlerWait.addGroup(group);
             driver.scheduler.requestCommit(group, group.getStartedOffset());
@@ -145,6 +164,14 @@ public final class OutgoingMove {
             departIfDrained();
             return;
         }
+        if (leadership.entries.isInPeak()
+                && getElapsedMs() < MAX_PEAK_WAIT_MS
+                && !driver.throttledMailboxIds.contains(mailbox.id)) {
+            // Slow entries would lengthen the pause, and the messages that wait for handlers would be copied.
+            hasAwaitedGap = false;
+            peakCheck.request();
+            return;
+        }
         // A wait for a gap ends with a proposed batch, and another round for that batch would miss the gap.
         long remainingBytes = transfer.estimateRemainingBytes() + (hasAwaitedGap ? 0 : proposedBytes);
         int chunkBytes = leadership.context.settings().chunkBytes();
@@ -158,12 +185,12 @@ public final class OutgoingMove {
             roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
-        } else if (TimerDriver.hasStarvedTimer(mailbox) && leadership.getMonotonicMs() - startMs < MAX_TIMER_WAIT_MS) {
+        } else if (TimerDriver.hasStarvedTimer(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS) {
             lastHandlerWaitMs = leadership.getMonotonicMs();
         } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
             hasAwaitedGap = true;
             streamWait.awaitGap(this::advance);
-        } else if (!handlerWait.tryStopGroups(leadership.getMonotonicMs() - startMs)) {
+        } else if (!handlerWait.tryStopGroups(getElapsedMs())) {
             lastHandlerWaitMs = leadership.getMonotonicMs();
         } else if (mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES
                 && (isLinkSlow() || (isBusy && hasOnlyFastGroups()))) {

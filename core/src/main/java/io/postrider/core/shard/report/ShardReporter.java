@@ -97,10 +97,7 @@ public final class ShardReporter {
         List<ShardReport.Move> listedMoves = new ArrayList<>();
         for (OutgoingMove move : outgoing.subList(0, Math.min(MAX_LISTED, outgoing.size()))) {
             listedMoves.add(new ShardReport.Move(
-                    move.mailbox.name,
-                    move.destinationShardId,
-                    move.getPhaseName(),
-                    leadership.getMonotonicMs() - move.startMs));
+                    move.mailbox.name, move.destinationShardId, move.getPhaseName(), move.getElapsedMs()));
             if (move.getIdleMs() > STALLED_MOVE_MS) {
                 problems.addProblem(new Problem(
                         Problem.Kind.STALLED_MOVE,

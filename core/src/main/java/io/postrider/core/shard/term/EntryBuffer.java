@@ -35,6 +35,8 @@ public final class EntryBuffer {
     private final IntArrayList proposalBytes = new IntArrayList();
     private final DeferredTask flush;
     private final EntryPacer pacer;
+    private final PeakDetector entryPeaks;
+    private final PeakDetector handlerPeaks;
     private @Nullable Cancellable timer;
     private long bufferedBytes;
     private long messageBytes;
@@ -75,6 +77,8 @@ public final class EntryBuffer {
         loop = leadership.context.loop();
         flush = new DeferredTask(leadership, 0, this::onEntryDue);
         pacer = new EntryPacer(loop.getNanoTime());
+        entryPeaks = new PeakDetector(loop.getNanoTime());
+        handlerPeaks = new PeakDetector(loop.getNanoTime());
     }
 
     public void setPredictor(Predictor value) {
@@ -98,6 +102,16 @@ public final class EntryBuffer {
 
     public long getAppliedEntryCount() {
         return appliedEntryCount;
+    }
+
+    /** Returns the least mean time between entries. */
+    public long getIntervalNs() {
+        return pacer.getIntervalNs();
+    }
+
+    /** Returns whether entries or batches of handlers take much longer than usual. */
+    public boolean isInPeak() {
+        return entryPeaks.isInPeak(loop.getNanoTime()) || handlerPeaks.isInPeak(loop.getNanoTime());
     }
 
     long getBufferedBytes() {
@@ -125,11 +139,13 @@ public final class EntryBuffer {
     public void onEntryApplied(long elapsedNs) {
         appliedEntryCount++;
         pacer.onEntryApplied(elapsedNs);
+        entryPeaks.addSample(loop.getNanoTime(), elapsedNs);
         leadership.counters.stages.addSample(Stage.REPLICATION, elapsedNs);
     }
 
     /** The commits that are proposed in the current task still join the waiting entry. */
-    public void onHandlersCompleted() {
+    public void onHandlersCompleted(long elapsedNs) {
+        handlerPeaks.addSample(loop.getNanoTime(), elapsedNs);
         if (awaitsHandlers) {
             flush.request();
         }

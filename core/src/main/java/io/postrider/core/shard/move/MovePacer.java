@@ -1,0 +1,62 @@
+package io.postrider.core.shard.move;
+
+import io.postrider.core.mailbox.MailboxWriter;
+import io.postrider.core.shard.term.Leadership;
+import java.util.ArrayDeque;
+
+/**
+ * Spreads the starts of a shard's moves, so that messages do not wait behind the steps of hundreds at once. The unit of time
+ * is the interval of log entries, which grows when the machines are slow or busy. No move starts during a peak. See
+ * journal/workload-shapes.md.
+ */
+final class MovePacer {
+    static final long PEAK_CHECK_INTERVAL_MS = 10;
+
+    private static final long BYTES_PER_INTERVAL = 128 << 10;
+
+    /** Copying this much costs about as much as the other steps of a move. */
+    private static final long FIXED_COST_BYTES = 32 << 10;
+
+    /** The window of a transfer spreads the copy of a larger mailbox. */
+    private static final long MAX_COST_BYTES = 1 << 20;
+
+    private final Leadership leadership;
+    private final ArrayDeque<OutgoingMove> queue = new ArrayDeque<>();
+    private boolean isWaiting;
+
+    /** When the next move would start if all earlier ones had been evenly spaced. */
+    private long scheduledNs;
+
+    MovePacer(Leadership leadership) {
+        this.leadership = leadership;
+        scheduledNs = leadership.context.loop().getNanoTime();
+    }
+
+    void enqueueMove(OutgoingMove move) {
+        queue.add(move);
+        if (!isWaiting) {
+            startDueMoves();
+        }
+    }
+
+    /** Starts the moves of one interval together, so that they share packets and entries. */
+    private void startDueMoves() {
+        long nowNs = leadership.context.loop().getNanoTime();
+        long intervalNs = leadership.entries.getIntervalNs();
+        boolean isInPeak = leadership.entries.isInPeak();
+        while (!isInPeak && !queue.isEmpty() && scheduledNs - nowNs <= intervalNs) {
+            OutgoingMove move = queue.removeFirst();
+            if (move.isQueued()) {
+                long costBytes =
+                        Math.min(FIXED_COST_BYTES + MailboxWriter.estimateBulkBytes(move.mailbox), MAX_COST_BYTES);
+                scheduledNs = nowNs + Math.max(0, scheduledNs - nowNs) + intervalNs * costBytes / BYTES_PER_INTERVAL;
+                move.start();
+            }
+        }
+        isWaiting = !queue.isEmpty();
+        if (isWaiting) {
+            long delayMs = isInPeak ? PEAK_CHECK_INTERVAL_MS : Math.ceilDiv(scheduledNs - nowNs, 1_000_000);
+            leadership.schedule(delayMs, this::startDueMoves);
+        }
+    }
+}
