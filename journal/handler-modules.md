@@ -47,6 +47,11 @@ The times are single runs on Node.js 20. big.js, d3-array, date-fns, dayjs and f
 lodash assigns `bind` to a function, lodash-es looks for `global`, d3-array subclasses `Map`, and zod writes to `globalThis`, replaces
 its own methods and tests for `Promise`.
 
+A later probe of 26 ways to keep a counter found 20 that outlasted a run in a package, 10 of them also in a user's module. Most were named
+properties of a `Map`, array or typed array, whose watchers compared only the content. Every object now gets the property watcher too. Nine packages still ran,
+and their times per message in `createTestMailbox` (154 to 306 us before, 161 to 285 after) did not show the cost. Loading takes about 110 ms more per million elements of a `Float64Array`. Three ways remain, which the manual lists.
+Failing a run for an irreversible change would refuse harmless lazy caches, and evaluating the code again would change the identity of constants in all live briefcases.
+
 ## The console's codec
 
 The console interprets JavaScript, so reusing the handlers' codec failed: 39 us to encode five fields, and 119 ms for 50,000 numbers.

@@ -20,12 +20,32 @@ for (const source of [
   'const states = new WeakMap([[Math, { n: 0 }]]); export const next = () => ++states.get(Math).n',
   'const ids = new (class { #n = 0; take() { return ++this.#n; } })(); export const next = () => ids.take()',
   'export function next() { return ++next.n; } next.n = 0',
+  ...['Map', 'Set', 'WeakMap', 'Date', 'Array', 'Float64Array'].map(
+    (type) => `const cache = new (class extends ${type} { n = 0; })(); export const next = () => ++cache.n`,
+  ),
+  ...['[1, 2]', 'new Map()', 'new ArrayBuffer(8)'].map((value) => `const cache = ${value}; export const next = () => (cache.n = (cache.n ?? 0) + 1)`),
+  'const ring = Object.assign(new Float64Array(4), { head: { n: 0 } }); export const next = () => ++ring.head.n',
+  'const pattern = Object.assign(/a/g, { n: 0 }); export const next = () => ++pattern.n',
+  'const list = new Array(2); export const next = () => ((list[Object.keys(list).length] = 1), Object.keys(list).length)',
+  'const queue = { a: 1, b: 2 }; export function next() { const [[key, n]] = Object.entries(queue); delete queue[key]; return (queue[key] = n); }',
+  'const cache = {}; export const next = () => Object.setPrototypeOf(cache, { n: (cache.n ?? 0) + 1 }).n',
+  'const bytes = new ArrayBuffer(0, { maxByteLength: 8 }); export const next = () => (bytes.resize(bytes.byteLength + 1), bytes.byteLength)',
+  `const error = Object.assign(new Error(), { stack: '' }); export const next = () => (error.stack += 'a').length`,
+  'export const next = Function.prototype.bind.call(function () { return ++this.n; }, { n: 0 })',
+  `const { proxy } = Proxy.revocable({}, { n: 0, get(_, key) { if (key === 'id') return ++this.n; } }); export const next = () => proxy.id`,
 ]) {
   const formatMain = (/** @type {string} */ specifier) => formatScript(`import { next } from '${specifier}'`, 'next()');
   const error = await findProjectError({ 'ids.js': source, 'main.js': formatMain('./ids.js') });
   assertMatches(`${source}: ${error}`, /group 'g' failed: TypeError/);
   const results = await runProject({ 'node_modules/ids/index.js': source, 'main.js': formatMain('ids') });
   assertEqual([source, results], [source, [1, 1]]);
+}
+
+for (const iterator of ['(function* () { for (let n = 1; ; ) yield n++; })()', '[1, 2].values()']) {
+  const files = { 'node_modules/ids/index.js': `const ids = ${iterator}; export const next = (isUsed) => isUsed && ids.next().value` };
+  const statement = `import { next } from 'ids'`;
+  assertEqual(await runProject({ ...files, 'main.js': formatScript(statement, 'next(false)') }), [false, false]);
+  assertMatches(await findProjectError({ ...files, 'main.js': formatScript(statement, 'next(true)') }), /'ids' in index\.js holds an iterator/);
 }
 
 for (const [source, pattern] of [

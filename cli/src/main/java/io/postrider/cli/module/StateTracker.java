@@ -136,11 +136,19 @@ public final class StateTracker {
         }
     }
 
+    private boolean retainsArguments(MemberExpressionTree method) {
+        return switch (method.memberName.toString()) {
+            case "bind" -> true;
+            case "revocable" -> source.getText(method.operand.location).equals("Proxy");
+            case "call", "apply" -> method.operand instanceof MemberExpressionTree target && retainsArguments(target);
+            default -> false;
+        };
+    }
+
     private void instrumentCall(ParseTree tree) {
         ArgumentListTree arguments = switch (tree) {
             case CallExpressionTree call
-            when call.operand instanceof MemberExpressionTree method
-                    && method.memberName.toString().equals("bind") -> call.arguments;
+            when call.operand instanceof MemberExpressionTree method && retainsArguments(method) -> call.arguments;
             case NewExpressionTree call
             when source.getText(call.operand.location).equals("Proxy") -> call.arguments;
             default -> null;

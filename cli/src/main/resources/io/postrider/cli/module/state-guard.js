@@ -13,6 +13,20 @@
   /** Unlike `instanceof`, is false for the prototype of a subclass. */
   const isInstance = (object, type, method = 'has') =>
     object instanceof type && readVariable(() => type.prototype[method].call(object)) !== undefined;
+  const countValues = (object) => Object.values(object).length;
+
+  /** Counting the elements of a typed array is much cheaper than listing them, and once is enough. */
+  const keysByView = new Map();
+
+  /** Omits the indexes of an array or typed array. */
+  function listNamedKeys(object) {
+    if (ArrayBuffer.isView(object)) {
+      if (!keysByView.has(object)) keysByView.set(object, countValues(object) === object.length ? [] : ownKeys(object).slice(object.length));
+      return keysByView.get(object);
+    }
+    const keys = ownKeys(object);
+    return Array.isArray(object) ? keys.slice(keys.indexOf('length') + 1) : keys;
+  }
 
   /** @type {Map<object, {module: any, name: string} | null>} The variable that leads to each object; null if built in. */
   const owners = new Map();
@@ -24,12 +38,10 @@
       roots.push(getPrototypeOf(object));
       prototypes.add(roots.at(-1));
       if (ArrayBuffer.isView(object)) roots.push(object.buffer);
-      else {
-        for (const key of ownKeys(object)) {
-          const { value, get, set } = getOwnPropertyDescriptor(object, key) ?? {};
-          roots.push(value, get, set);
-          if (key === 'prototype') prototypes.add(value);
-        }
+      for (const key of Array.isArray(object) ? ownKeys(object) : listNamedKeys(object)) {
+        const { value, get, set } = getOwnPropertyDescriptor(object, key) ?? {};
+        roots.push(value, get, set);
+        if (key === 'prototype') prototypes.add(value);
       }
       if (isInstance(object, Map) || isInstance(object, Set)) for (const entry of listEntries(object)) roots.push(...entry);
     }
@@ -67,8 +79,12 @@
     watchers.push({ owner, restore });
   }
 
+  function restoreHoles(array, expected) {
+    for (let index = 0; index < expected.length; index++) if (!(index in expected)) delete array[index];
+  }
+
   function watchElements(owner, elements) {
-    const expected = ArrayBuffer.isView(elements) ? elements.slice() : Array.from({ length: elements.length }, (_, index) => elements[index]);
+    const expected = ArrayBuffer.isView(elements) ? elements.slice() : [].concat(elements);
     const restore = () => {
       let hasChanged = elements.length !== expected.length;
       if (hasChanged) elements.length = expected.length;
@@ -77,6 +93,7 @@
         elements[index] = expected[index];
         hasChanged = true;
       }
+      if (hasChanged && Array.isArray(elements)) restoreHoles(elements, expected);
       return hasChanged;
     };
     watchers.push({ owner, restore });
@@ -120,7 +137,7 @@
   /** Returns false if nothing can change. The methods of classes and functions become read-only, which saves most comparisons. */
   function watchProperties(owner, object) {
     const isFunction = typeof object === 'function';
-    const keys = ownKeys(object);
+    const keys = listNamedKeys(object);
     if (isFunction || prototypes.has(object)) Object.seal(object);
     const watched = [];
     for (const key of keys) {
@@ -132,9 +149,17 @@
     const isExtensible = Object.isExtensible(object);
     const isUnchanged = ({ key, descriptor, isData }) =>
       isData ? Object.is(object[key], descriptor.value) : getOwnPropertyDescriptor(object, key)?.get === descriptor.get;
+    const prototype = getPrototypeOf(object);
+    const valueCount = Array.isArray(object) ? countValues(object) : null;
+    function hasSameKeys() {
+      if (valueCount !== null) return countValues(object) === valueCount;
+      const currentKeys = ownKeys(object);
+      return currentKeys.length === keys.length && currentKeys.every((key, index) => key === keys[index]);
+    }
     const restore = () => {
-      if (watched.every(isUnchanged) && (!isExtensible || ownKeys(object).length === keys.length)) return false;
-      for (const key of ownKeys(object)) Reflect.deleteProperty(object, key);
+      if (watched.every(isUnchanged) && (!isExtensible || (hasSameKeys() && getPrototypeOf(object) === prototype))) return false;
+      Reflect.setPrototypeOf(object, prototype);
+      if (Object.isExtensible(object)) for (const key of listNamedKeys(object)) Reflect.deleteProperty(object, key);
       for (const { key, descriptor } of watched) defineProperty(object, key, descriptor);
       return true;
     };
@@ -155,25 +180,34 @@
     }
   }
 
+  /** The position of an iterator cannot be restored. Packages create some only to find their prototypes. */
+  function disableIterator({ module, name }, iterator) {
+    function refuseIterator() {
+      throw new TypeError(`'${name}' in ${module.fileName} holds an iterator, which is state outside the briefcase`);
+    }
+    if (!module.isPackage) refuseIterator();
+    for (const method of ['next', 'return', 'throw']) defineProperty(iterator, method, { value: refuseIterator });
+  }
+
   /** Returns whether the engine must make `object` read-only. */
   function protectObject(object, owner) {
-    const { isPackage, fileName } = owner.module;
     if (prototypes.has(object) && typeof object !== 'function') allowShadowing(object);
-    else if (object instanceof Iterator && !isPackage) {
-      throw new TypeError(`'${owner.name}' in ${fileName} holds an iterator, which is state outside the briefcase`);
-    }
-    if (ArrayBuffer.isView(object)) return true;
-    if (object instanceof ArrayBuffer) watchElements(owner, object.byteLength % 4 === 0 ? new Int32Array(object) : new Uint8Array(object));
+    else if (object instanceof Iterator) disableIterator(owner, object);
+    else if (object instanceof Error) watchValue(owner, () => object.stack, (stack) => Reflect.set(object, 'stack', stack));
+    else if (object instanceof ArrayBuffer && object.resizable) watchValue(owner, () => object.byteLength, (length) => object.resize(length));
+    if (ArrayBuffer.isView(object)) Object.preventExtensions(object);
+    else if (object instanceof ArrayBuffer) watchElements(owner, object.byteLength % 4 === 0 ? new Int32Array(object) : new Uint8Array(object));
     else if (isInstance(object, WeakMap) || isInstance(object, WeakSet)) watchWeakEntries(owner, object);
     else if (object instanceof RegExp && Object.hasOwn(object, 'lastIndex')) {
       if (!object.global && !object.sticky) return true;
       watchValue(null, () => object.lastIndex, (index) => Reflect.set(object, 'lastIndex', index));
       Object.preventExtensions(object);
-    } else if (!isPackage || Object.isFrozen(object)) return true;
+    } else if (!owner.module.isPackage || Object.isFrozen(object)) return true;
     else if (isInstance(object, Date, 'getTime')) watchValue(owner, () => object.getTime(), (timeMs) => object.setTime(timeMs));
     else if (isInstance(object, Map) || isInstance(object, Set)) watchEntries(owner, object);
     else if (Array.isArray(object)) watchElements(owner, object);
     else return !watchProperties(owner, object);
+    watchProperties(owner, object);
     return false;
   }
 
