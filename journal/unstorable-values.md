@@ -19,7 +19,8 @@ Built-in objects and `ctx` are stored as constants, because no scan can exclude 
 `EscapeAnalysisTest` generates handlers that store such a value among misleading literals and comments. The first scanner, which masked
 literals with one regular expression, missed 112 of 400: it took a regular expression after `)` for a division, and did not know named
 function expressions, second arguments of `reduce` and `map`, or methods named `catch`. A tokenizer and those rules miss none of 3,000,
-and classify the 212 handlers in this repository as before. No lexical rule sees `Object.assign(number, {})`; what is missed is left to the commit.
+and classify the 212 handlers in this repository as before. No lexical rule sees `Object.assign(number, {})`, so that call now throws.
+A built-in function that is reached by a computed name or by destructuring, and called through a variable, is still missed and left to the commit.
 
 ## Limits and Java values
 

@@ -40,6 +40,12 @@ class EscapeAnalysisTest {
             [ 1 ] . map ( Object )
             Object . call ( null , 1 )
             new ( String ) ( 'a' )
+            ( text = Object , text ( 1 ) )
+            ( text = Number , new text ( 1 ) )
+            new n . constructor ( 1 )
+            b . constructor ( 1 )
+            b . valueOf . call ( 1 )
+            [ ] . concat . apply ( 1 )
             new ArrayBuffer ( 1 , { 'maxByteLength' : 2 } )
             Array . of `text`
             Object . create ( { } )""".lines().toList();
@@ -96,6 +102,16 @@ class EscapeAnalysisTest {
             }
         }
         assertThat(missedPrograms).isEmpty();
+    }
+
+    @Test
+    void assignmentToAPrimitiveFailsTheRun() {
+        assertThat(runTwice("b.value = Object.assign(n, {});"))
+                .isInstanceOfSatisfying(
+                        TaskResult.Failed.class,
+                        failure -> assertThat(failure.message()).contains("the target of Object.assign is 1"));
+        assertThat(runTwice("Object.assign(b, { value: 1 }, null, 'a').value.toFixed();"))
+                .isNotInstanceOf(TaskResult.Failed.class);
     }
 
     /** Only a check after each run could see the excessive size that the second run removes. */

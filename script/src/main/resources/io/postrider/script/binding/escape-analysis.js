@@ -18,6 +18,8 @@ setPrototypeOf defineProperty defineProperties __defineGetter__ __defineSetter__
 maxByteLength transfer transferToFixedLength`);
 const HELPER_TYPES = splitNames('RegExp TextEncoder TextDecoder');
 const WRAPPER_TYPES = splitNames('Boolean Number String');
+/** These wrap a primitive receiver in an object, and return it. */
+const WRAPPING_METHODS = splitNames('valueOf concat copyWithin fill reverse sort');
 const ITERATOR_METHODS = splitNames('keys values entries matchAll');
 const BLOCK_KEYWORDS = splitNames('if for while switch catch');
 /** The built-in functions that do not retain a callback, a pattern or an iterator. */
@@ -56,14 +58,16 @@ class FunctionText {
     const [previous, token, next] = [tokens[index - 1], tokens[index], tokens[index + 1]];
     if (UNSTORABLE_SOURCES.has(token)) return index > 0;
     if (HELPER_TYPES.has(token)) return tokens[openings.lastIndexOf(index + 1) + 1] !== '.' && !this.isConsumed(index);
-    if (WRAPPER_TYPES.has(token)) return previous === 'new';
+    const isAliased = !'(.'.includes(next) && previous !== 'instanceof';
+    if (WRAPPER_TYPES.has(token)) return previous === 'new' || (isAliased && !this.isConsumed(index));
     if (token === 'new') return next === '(';
     const isCalledIndirectly = next === '.' && INDIRECT_CALLS.has(tokens[index + 2]);
-    if (token === 'Object')
+    if (WRAPPING_METHODS.has(token)) return isCalledIndirectly;
+    if (token === 'Object' || (token === 'constructor' && previous === '.'))
       return (
         next === '(' ||
         isCalledIndirectly ||
-        ('(,'.includes(previous) && next !== '.') ||
+        isAliased ||
         (tokens[index + 2] === 'create' && tokens.slice(index + 4, index + 6).join('') !== 'null)')
       );
     if (token === ']') return next === '(' && tokens[openings[index] - 1] !== 'this';

@@ -4,7 +4,7 @@ import { replaceClock } from './clock.js';
 import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
 import { Decoder } from './decoder.js';
 import { Encoder } from './encoder.js';
-import { defineValue, ERROR_TYPES, hasTypedElements, isObject, MAX_DEPTH } from './format.js';
+import { defineValue, describeValue, ERROR_TYPES, hasTypedElements, isObject, MAX_DEPTH } from './format.js';
 import { trackIrregularObjects } from './irregular-objects.js';
 import { TextDecoder, TextEncoder } from './text-encoding.js';
 
@@ -69,6 +69,17 @@ function refuseTypedArrays(name) {
       if (!hasTypedElements(object)) return method(object);
       Object.preventExtensions(object);
       throw new TypeError(`Cannot ${name} array buffer views with elements`);
+    },
+  });
+}
+
+/** The result would be a wrapper object, which no briefcase can store and no scan of the source text can foresee. */
+function refusePrimitiveTargets() {
+  const { assign } = Object;
+  replaceMembers(Object, {
+    assign(/** @type {object} */ target, /** @type {unknown[]} */ ...sources) {
+      if (isObject(target)) return assign(target, ...sources);
+      throw new TypeError(`the target of Object.assign is ${describeValue(target)}; expected an object`);
     },
   });
 }
@@ -157,6 +168,7 @@ export function restrictGlobals() {
   hidePools();
   refuseTypedArrays('seal');
   refuseTypedArrays('freeze');
+  refusePrimitiveTargets();
   replaceClock();
   const formatFunction = Function.prototype.toString;
   replaceMembers(Function.prototype, {
