@@ -97,6 +97,11 @@ A period above the commit age still costs one commit per expiration.
 - Flushes still took 2 s after that change. A refused item held its Python client's whole request until the timeout, while timers waited for that client's
   next request. Two clients that were blocked by timers waited for each other in the same way.
 - Two successive timers of one sender seemed to show that timers are not watchdogs, but senders that take turns never have those.
+- The 30 s for a stuck relay counted from the start of a wait, and no test had a fault at a relay for that long. A full disk, or a backlog that the relay was consuming,
+  therefore raised a false alarm downstream. The timeout now restarts at each advance of the slowest group, and during a fault of the shard. A relay with
+  dead letters gets no restart for an advance, because a handler that times out advances too.
+- Six seconds seemed enough for a client to find a new leader. After 45 s without any node, a search repeated a lost ping only every 10 s, so the
+  restarted shard took a working client for dead. A search for the polled shard now repeats it after 1.5 s. Only the simulator has shown this.
 
 ## Limits
 

@@ -41,6 +41,10 @@ final class LeaderTracker {
     private static final int REMOTE_RELAY_COUNT = 2;
     private static final int MIN_PING_TIMEOUT_MS = 500;
     private static final int MAX_PING_TIMEOUT_MS = 10_000;
+
+    /** With the longest round interval, this stays below the time after which a new leader takes a client for dead. */
+    private static final int MAX_POLLING_PING_TIMEOUT_MS = 1500;
+
     private static final int PING_TIMEOUT_DIVISOR = 4;
     private static final int MIN_ROUND_INTERVAL_MS = 20;
     private static final int MAX_ROUND_INTERVAL_MS = 1000;
@@ -85,6 +89,9 @@ final class LeaderTracker {
 
         /** Returns how long a slow link may take for the largest open request, behind which a direct ping waits. */
         long estimateTransmissionMs();
+
+        /** Returns whether a client's poll for timer queries awaits the leader. */
+        boolean hasOpenPoll();
     }
 
     LeaderTracker(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, Listener listener) {
@@ -392,6 +399,9 @@ final class LeaderTracker {
             // A silent node may be overloaded, and would stay so if thousands of callers kept their ping rate.
             long timeoutMs = Math.clamp(
                     getElapsedMs(startedAtNs) / PING_TIMEOUT_DIVISOR, MIN_PING_TIMEOUT_MS, MAX_PING_TIMEOUT_MS);
+            if (timeoutMs > MAX_POLLING_PING_TIMEOUT_MS && listener.hasOpenPoll()) {
+                timeoutMs = MAX_POLLING_PING_TIMEOUT_MS;
+            }
             if (previous != null && getElapsedMs(previous.sentAtNs()) < timeoutMs) {
                 return;
             }

@@ -130,6 +130,11 @@ final class ShardRoute implements LeaderTracker.Listener {
     }
 
     @Override
+    public boolean hasOpenPoll() {
+        return calls.stream().anyMatch(call -> call.isPoll);
+    }
+
+    @Override
     public void onOutage() {
         outageListener.accept(shardId);
     }
@@ -200,6 +205,7 @@ final class ShardRoute implements LeaderTracker.Listener {
     private final class Call implements ShardCall {
         private final long startedAtNs = loop.getNanoTime();
         private final int longHoldMs;
+        private final boolean isPoll;
         private final RpcCaller.Exchange exchange;
         private final Consumer<Response> callback;
 
@@ -212,6 +218,7 @@ final class ShardRoute implements LeaderTracker.Listener {
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
+            isPoll = request instanceof DataRequest.PollQueries;
             longHoldMs = switch (request) {
                 case DataRequest.Execute execute -> execute.getLongHoldMs();
                 // A gateway's poll times out soon after its hold, so an unconfirmed leader must be checked earlier.

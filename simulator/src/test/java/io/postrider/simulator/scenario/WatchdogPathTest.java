@@ -3,8 +3,11 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -12,6 +15,8 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.engine.EngineFaults;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
@@ -110,6 +115,57 @@ class WatchdogPathTest {
         durationsMs.clear();
         // A task that has started keeps its duration, which is up to 900 ms for each waiting message.
         scenario.waitUntilHandled("near/rig");
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    /** Another sender's burst precedes the device's messages for a minute. */
+    @Test
+    void relayThatWorksThroughALongBacklogRaisesNoAlarm() {
+        startBurstAtRelay(500);
+        scheduler.runFor(60_000);
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void relayWhoseRunsTimeOutDoesNotStopTimers() {
+        startBurstAtRelay(Integer.MAX_VALUE);
+        isSending = false;
+        scheduler.runFor(40_000);
+
+        assertThat(alarmCount).isOne();
+    }
+
+    private void startBurstAtRelay(long runDurationMs) {
+        GroupSpec group = HandlerRuntime.defineGroup("relay", "1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER);
+        Target target = Target.ofMachine(scenario.getMachine(1).getName());
+        cluster.await(scenario.operator.createMailbox(new MailboxSpec("relay/rig", target, List.of(group), null)));
+        relays.add("relay/rig");
+        startDevice(List.of("relay/rig"));
+        // As in a real worker, a run that exceeds the time slice ends its task.
+        cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, EngineFaults.NONE.maxBatchMicros()));
+        cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && message.sender().equals("loader")) {
+                run.setDurationMs(runDurationMs);
+            } else {
+                runHandler(run);
+            }
+        });
+        scenario.sendMessages(scenario.openSender("loader").getStream("relay/rig"), 120);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rig, 0", "relay/rig, 0", "far/near/rig, 0", "rig, 200000", "relay/rig, 200000", "far/near/rig, 200000"
+    })
+    void diskThatIsFullForAMinuteRaisesNoAlarm(String mailbox, long freeBytes) {
+        startDevice(List.of(mailbox));
+        scenario.moveMailbox(mailbox, scenario.getMachine(1));
+        scenario.getMachine(1).getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes));
+        scheduler.runFor(60_000);
+        cluster.removeFaults();
+        scenario.waitUntilAnswered(streams.getFirst());
 
         assertAlarmsOnlyAfterSilence(1);
     }

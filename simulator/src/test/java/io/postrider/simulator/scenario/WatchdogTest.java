@@ -8,6 +8,7 @@ import io.postrider.protocol.model.LogLine;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.HistoryListener;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +53,12 @@ class WatchdogTest {
         POWER_LOSS,
         ISOLATION,
         RESTART_ALL,
+        SERVER_PARTITION,
+        SLOW_DISK,
         SLOW_DISKS,
+        FULL_DISK,
+        FULL_DISKS,
+        UNWRITABLE_DISK,
         FULL_BACKLOG,
         MOVES,
         CLOCK_JUMP
@@ -69,13 +76,25 @@ class WatchdogTest {
         checkAlarms(fault, 2);
     }
 
+    /** The fault outlasts the timeout for a stuck relay. */
+    @ParameterizedTest
+    @EnumSource
+    void longFaultUpstreamRaisesNoAlarm(Fault fault) {
+        checkAlarms(fault, 2, _ -> 45_000);
+    }
+
     private void checkAlarms(Fault fault, int relayCount) {
+        // Short faults end without a failover.
+        checkAlarms(
+                fault,
+                relayCount,
+                seed -> seed % 2 == 0 ? scheduler.drawLogUniform(250, 1000) : scheduler.drawLogUniform(1000, 20_000));
+    }
+
+    private void checkAlarms(Fault fault, int relayCount, LongUnaryOperator drawDurationMs) {
         for (long seed : listSeeds().toArray()) {
             startDevices(seed, relayCount);
-            // Short faults end without a failover.
-            injectFault(
-                    fault,
-                    seed % 2 == 0 ? scheduler.drawLogUniform(250, 1000) : scheduler.drawLogUniform(1000, 20_000));
+            injectFault(fault, drawDurationMs.applyAsLong(seed));
             scenario.cluster.removeFaults();
             scenario.waitUntilHandled("rig/*");
             scheduler.runFor(10_000);
@@ -142,6 +161,14 @@ class WatchdogTest {
             case POWER_LOSS -> owner.cutPower();
             case ISOLATION -> scenario.cluster.getNetwork().isolateHost(owner.getHost());
             case RESTART_ALL -> machines.forEach(SimulatedMachine::cutPower);
+            case SERVER_PARTITION ->
+                machines.stream()
+                        .filter(machine -> machine != owner)
+                        .forEach(machine -> owner.getHost().blockFramesTo(machine.getHost()));
+            case FULL_DISK -> owner.getDisks().forEach(disk -> disk.limitFreeBytes(0));
+            case FULL_DISKS -> machines.forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(0)));
+            case UNWRITABLE_DISK -> owner.getDisks().forEach(SimulatedDisk::refuseAllWrites);
+            case SLOW_DISK -> owner.setMaxDiskLatencyNanos(3000 * Scheduler.NANOS_PER_MS);
             case SLOW_DISKS ->
                 machines.forEach(machine -> machine.setMaxDiskLatencyNanos(500 * Scheduler.NANOS_PER_MS));
             case FULL_BACKLOG -> handlerDurationMs = 400;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evaluates {@link Operation.AwaitForwarding} in three stages: acceptance, handling and delivery.
  *
- * <p>The resume token holds the stage, its start and its fixed target, so neither traffic nor a move or failover prolongs the wait.
+ * <p>The resume token holds the stage, the start of its timeout and its fixed target, so neither traffic nor a move or failover prolongs the wait.
  */
 final class ForwardingWait {
     private static final int STAGE_BITS = 2;
@@ -42,7 +42,10 @@ final class ForwardingWait {
         if (getStage(item) == 0) {
             startStage(item, relay, ACCEPTANCE, leadership.clock.getNowMs() + relay.clockOffsetMs);
         }
-        if (getStage(item) == ACCEPTANCE && scheduler.timers.awaitAcceptance(relay, operation, getTarget(item))) {
+        restartStallTimeout(item, relay);
+        if (getStage(item) == ACCEPTANCE
+                && ((isStalled(item, relay) && scheduler.timers.isRefusingMessages(relay))
+                        || scheduler.timers.awaitAcceptance(relay, operation, getTarget(item)))) {
             startStage(item, relay, HANDLING, relay.inbox.getNextOffset());
         }
         if (getStage(item) == HANDLING && (awaitHandlers(relay, getTarget(item)) || isStalled(item, relay))) {
@@ -57,9 +60,7 @@ final class ForwardingWait {
         long endOffset = Math.min(targetOffset, relay.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : relay.groups) {
-            // Uncommitted runs have no sends, unless their commit is in flight.
-            long offset = group.proposedOffset > group.cursor ? group.cursor : group.executedOffset;
-            if (group.error == null && offset < endOffset) {
+            if (group.error == null && getHandledOffset(group) < endOffset) {
                 scheduler.requestCommit(group, endOffset);
                 isHandled = false;
             }
@@ -67,9 +68,28 @@ final class ForwardingWait {
         return isHandled;
     }
 
+    /** Uncommitted runs have no sends, unless their commit is in flight. */
+    private static long getHandledOffset(Group group) {
+        return group.proposedOffset > group.cursor ? group.cursor : group.executedOffset;
+    }
+
+    /** Only a faulty handler may end the wait: neither a fault of the shard, nor a backlog that the handlers are consuming. */
+    private void restartStallTimeout(Item item, Mailbox relay) {
+        long handledOffset = relay.inbox.getNextOffset();
+        for (Group group : relay.groups) {
+            handledOffset = Math.min(handledOffset, getHandledOffset(group));
+        }
+        // A group whose runs time out advances too, by making dead letters.
+        boolean hasAdvanced = handledOffset > item.handledOffset && relay.getDeadLetterBytes() == 0;
+        item.handledOffset = handledOffset;
+        if (hasAdvanced || leadership.log.isDiskFull() || leadership.clock.isDelayed()) {
+            startStage(item, relay, getStage(item), getTarget(item));
+        }
+    }
+
     private boolean isStalled(Item item, Mailbox relay) {
         short elapsedSeconds = (short) (getClockSeconds(relay) - (item.resumeToken >> STAGE_BITS));
-        return elapsedSeconds * 1000 > TimerDriver.MAX_STALL_MS && !leadership.clock.isDelayed();
+        return elapsedSeconds * 1000 > TimerDriver.MAX_STALL_MS;
     }
 
     private long getClockSeconds(Mailbox relay) {

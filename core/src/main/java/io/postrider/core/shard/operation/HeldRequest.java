@@ -48,6 +48,9 @@ final class HeldRequest {
         boolean finished;
         boolean isLogged;
 
+        /** The offset up to which a {@link ForwardingWait} last saw the relay's events handled. */
+        long handledOffset = Long.MAX_VALUE;
+
         /** The device whose patterns have not yet been compared with the mailbox's name. */
         @Nullable
         Principal uncheckedPrincipal;

@@ -234,17 +234,16 @@ public final class TimerDriver {
                                 findDueMs(group) < hold.nextReleaseMs() - mailbox.clockOffsetMs - STARVATION_MS);
     }
 
-    /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock, or keeps refusing it. */
+    /** Returns whether the mailbox has refused messages that their sender may not have repeated yet. */
+    public boolean isRefusingMessages(Mailbox mailbox) {
+        return mailbox.refusalHold != null
+                && mailbox.refusalHold.releaseMs() > clock.getNowMs() + mailbox.clockOffsetMs;
+    }
+
+    /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock. */
     public boolean awaitAcceptance(Mailbox mailbox, Operation.AwaitForwarding operation, long timeMs) {
         long nowMs = clock.getNowMs();
         long sentMs = Math.min(nowMs, timeMs - mailbox.clockOffsetMs);
-        if (mailbox.refusalHold != null
-                && !clock.isDelayed()
-                && nowMs - sentMs > MAX_STALL_MS
-                && mailbox.refusalHold.releaseMs() > nowMs + mailbox.clockOffsetMs) {
-            return true;
-        }
-
         // The caller applies the tolerance, so that it does not add up along a chain.
         long dueMs = sentMs + ShardClock.TOLERATED_DELAY_MS - 1;
         return senders.requestWatermarkMs(mailbox, dueMs) > dueMs
