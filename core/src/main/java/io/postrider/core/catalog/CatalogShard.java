@@ -120,6 +120,11 @@ public final class CatalogShard implements ShardService {
                                         null, state.getRebalancing().version(), 0, 0, null)));
             case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
+            case ClusterRequest.ReportMembership report
+            when report.membership().voters().isEmpty() ->
+                responder.accept(new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the membership of shard " + report.membership().shardId() + " has no voter"));
             case ClusterRequest.ReportMembership _,
                     ClusterRequest.RecreateShard _,
                     ClusterRequest.RestoreRevocations _ ->

@@ -20,12 +20,15 @@ public record NodeInfo(
         String site,
         String machine,
         boolean isSecondary) {
+    /** The catalog creates a shard for each loop in one log entry. */
+    public static final int MAX_LOOP_COUNT = 256;
+
     public NodeInfo {
         if (port < 0 || port > 65_535) {
             throw new IllegalArgumentException("port " + port + " is not from 0 to 65535");
         }
-        if (loopCount < 1) {
-            throw new IllegalArgumentException("loopCount " + loopCount + " is not positive");
+        if (loopCount < 1 || loopCount > MAX_LOOP_COUNT) {
+            throw new IllegalArgumentException("loopCount " + loopCount + " is not from 1 to " + MAX_LOOP_COUNT);
         }
     }
 

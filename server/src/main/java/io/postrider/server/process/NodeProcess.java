@@ -59,7 +59,10 @@ final class NodeProcess implements NodeMonitor {
                 .withRoutes(options.routes());
         int coreCount = Runtime.getRuntime().availableProcessors();
         int loopCount = Integer.getInteger("postrider.loops", MachineShare.chooseLoopCount(coreCount));
-        directory = new DataDirectory(Path.of(options.dataDirectory()), cluster.clusterId(), Math.max(1, loopCount));
+        directory = new DataDirectory(
+                Path.of(options.dataDirectory()),
+                cluster.clusterId(),
+                Math.clamp(loopCount, 1, NodeInfo.MAX_LOOP_COUNT));
 
         InetSocketAddress advertised = Addresses.parseAddress(options.advertisedAddress(), Addresses.DEFAULT_PORT);
         NodeInfo self = new NodeInfo(

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -68,11 +69,36 @@ class RandomRequestTest {
             if (index % 100 == 0) {
                 createMailbox(fixture, "random/" + index);
             }
-            sendRequest(fixture, chooseElement(clients));
+            sendRequest(fixture, chooseElement(clients), generateRequest());
             fixture.runFor(2);
         }
         fixture.runFor(10_000);
         assertThat(fixture.cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+        fixture.assertMessagesRetained();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void noRequestOfANodeHaltsOrHangsTheCatalog(int seed) {
+        random.setSeed(seed);
+        ClusterFixture fixture = ClusterFixture.startMachines(seed, 3);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        createMailbox(fixture, "random");
+        SimulatedClient client = fixture.cluster.addClient(Role.NODE);
+        for (int index = 0; index < 500; index++) {
+            Request request = (Request) generateValue(ClusterRequest.CatalogRequest.class);
+            // The catalog cannot tell a false list of voters from a true one.
+            if (!(request instanceof ClusterRequest.ReportMembership report)
+                    || report.membership().voters().isEmpty()) {
+                sendRequest(fixture, client, request);
+            }
+            fixture.runFor(2);
+        }
+        fixture.runFor(10_000);
+        assertThat(fixture.cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        client.router().callShard(ShardIds.CATALOG, new ClusterRequest.ReadTopology(0), response::complete);
+        assertThat(fixture.await(response)).isInstanceOf(ClusterResponse.TopologyChanges.class);
         fixture.assertMessagesRetained();
     }
 
@@ -92,13 +118,16 @@ class RandomRequestTest {
                 .location();
     }
 
-    private void sendRequest(ClusterFixture fixture, SimulatedClient client) {
-        Request request = random.nextBoolean()
+    private Request generateRequest() {
+        return random.nextBoolean()
                 ? (Request) generateValue(Request.class)
                 : new DataRequest.Execute(List.of(new DataRequest.OperationGroup(
                         (Operation) generateValue(Operation.class),
                         List.of(new DataRequest.Item(
                                 location.mailboxId(), new RequestId(random.nextLong(1, Long.MAX_VALUE), 1), 0)))));
+    }
+
+    private void sendRequest(ClusterFixture fixture, SimulatedClient client, Request request) {
         // These would legitimately prevent the test's own calls.
         if (request instanceof ClusterRequest.PutController || request instanceof ClusterRequest.RecoverReplica) {
             return;
