@@ -135,7 +135,8 @@ class FormatVersion1Test {
         GroupSpec changed =
                 new GroupSpec("recorder", RECORDER.code(), Values.encode(Map.of("paddingLength", 1)), null, 0);
         assertThatThrownBy(client.createMailbox(new MailboxSpec(rig, Target.ANY, List.of(changed), null))::join)
-                .hasMessageContaining("has other code, params or options");
+                .hasMessageContainingAll("has other code, params or options", "pass the current groups or none");
+        client.createMailbox(new MailboxSpec(rig, Target.ANY, List.of(), null)).join();
         Object request = Map.of("target", prefix + "full");
         assertThat(client.openSubscription(rig, "reader").join().poll(60_000).join())
                 .extracting(Message::sequence, message -> message.body().decode())

@@ -36,9 +36,14 @@ final class CreationVerifier {
         String difference = isEmpty || specHash == mailbox.specHash || mailbox.possibleSpecHashes.contains(specHash)
                 ? null
                 : findDifference(mailbox, creation);
-        return difference == null
-                ? OperationResult.COMPLETED
-                : new Failure(ErrorCode.GROUP_CONFLICT, "mailbox '" + mailbox.name + "' exists, but " + difference);
+        if (difference == null) {
+            return OperationResult.COMPLETED;
+        }
+        String advice = mailbox.possibleSpecHashes.isEmpty()
+                ? ""
+                : ". Releases before 0.5.0 did not record a creation; to repeat this one, pass the current groups or none";
+        return new Failure(
+                ErrorCode.GROUP_CONFLICT, "mailbox '" + mailbox.name + "' exists, but " + difference + advice);
     }
 
     private @Nullable String findDifference(Mailbox mailbox, Operation.VerifyCreation creation) {
