@@ -151,15 +151,17 @@ Reading found all three. The seeded tests ran after the fixes:
 |---|---|---|
 | `RandomHttpRequestTest`: mutated requests to 12 endpoints, and mutated signed tokens | 12,000 | No `INTERNAL`, and no accepted token |
 | `BindingFuzzTest`: mutated briefcases, pages and bodies in V8 | 3,000 | Each run ended, and the next valid one committed. |
-| The same: generated source text for `projection.js`, which `escape-analysis.js` also scans | 1,500 | No hidden read and no exception |
+| `IsolateTest`: mutated requests to the binding | 100,000 | Each returned or threw, and the next valid one had the same result. |
+| `BindingFuzzTest`: generated source text for `projection.js`, which `escape-analysis.js` also scans | 1,500 | No hidden read and no exception |
 
 Malformed bodies, which a device can send, always failed with their cause. In a run with larger briefcases, a third of the corrupt pages cost the isolate or
 a timeout. Pages come only from the binding's own encoder, through checksummed logs, so the decoder stays without those checks.
 
 Not covered:
 
-- The binding's request reader was not fuzzed. It runs in the worker, on bytes from its node. No test checks that `escape-analysis.js` flags all that it should.
-- Nodes trust each other. `RandomRequestTest` with the node role keeps the catalog in `ShardAllocator.createShards`, which has no bound on a joining node's loop count.
+- No test checks that `escape-analysis.js` flags all that it should.
+- Nodes trust each other. Random requests of the node role hung the catalog with a huge loop count, and halted nodes with an empty list of voters. Both
+  are now refused, and 40 seeds of 500 catalog requests pass. With well-formed but false lists of voters, 35 of them leave a shard unreachable. The node role's requests to other shards are not fuzzed.
 - The node trusts the length of a worker's frame, up to 2 GiB, and the briefcase bytes in it.
 - The wire format accepts a client id with any shard. A device can thereby delay its mailbox's timers, as it can with a false answer.
 

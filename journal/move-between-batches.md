@@ -37,4 +37,6 @@ by itself lowers that percentile. The table uses maxima for this reason.
   gain nothing on a LAN: a redirect after the commit reaches the sender before the destination has applied the arrival.
 - Without the redirect, mixed batches first took 48 ms. The rest of a partly refused batch was too small for an entry of its own, and delayed the
   refusal. Such a rest is now urgent. For the same reason a departure resets the pacer's message rate, whose own gain was not measured.
+- `MoveBetweenBatchesTest` counts seven redirects for six moves with 6 of 800 seeds. In the traced one, the sender's next batch left about 1 ms before the redirect arrived,
+  and was refused too. The sender had already repeated it at the destination, so that refusal delayed nothing.
 - Tests that treat every mailbox as busy made idle ones wait 50 ms for batches. The wait now needs 2,400 messages in the last one to two minutes.

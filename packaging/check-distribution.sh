@@ -22,8 +22,21 @@ if tr : '\n' <<<"$class_path" | grep -E 'org/graalvm|io/postrider/postrider-(cor
   exit 1
 fi
 
+# This JDK leaves an incomplete last line in each class list, as a killed training JVM can.
+mkdir -p "$work_directory/jdk/bin"
+ln -s "$JAVA_HOME/release" "$work_directory/jdk"
+ln -s "$JAVA_HOME/bin/javac" "$work_directory/jdk/bin"
+cat >"$work_directory/jdk/bin/java" <<EOF
+#!/usr/bin/env bash
+"$JAVA_HOME/bin/java" "\$@" || exit
+if [[ \$* == *TrainingRun* ]]; then
+  for list in "$work_directory"/lib/archive.*/*.classes; do printf '@lambda-pr' >>"\$list"; done
+fi
+EOF
+chmod +x "$work_directory/jdk/bin/java"
+JAVA_HOME=$work_directory/jdk "$postrider" prepare
+
 # Nodes must accept the class archive even after a copy has changed the times of the jars.
-"$postrider" prepare
 touch "$work_directory"/lib/*.jar
 POSTRIDER_NODE_JAVA_OPTIONS=-Xshare:on "$postrider" cluster start --data-dir "$work_directory/cluster"
 output=$("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
