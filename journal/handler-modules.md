@@ -23,6 +23,7 @@ definition keeps the text of 0.4.0, so a rerun script finds the same hash.
 
 - A script's constants are copied by value. Shipping their initializers would silently lose `table.limit = 85`.
 - Modules are shipped as source, because no API reads a closure. The console evaluates the result and compares it with the live values.
+  An added method exposes private fields to that comparison. Closures and a package's unexported variables are not compared: a cache that the script has filled would look like a setting.
 - Unused declarations are dropped. Three functions of simple-statistics take 15 kB, most of it the loader and the guard.
 - A snapshot stores equal code once. Requests and moves still carry it. For 2,000 mailboxes with their own params, creating and
   moving took 0.9 and 0.2 s with 15 kB of code, and 2.9 and 2.2 s with 257 kB (one run, busy machine).

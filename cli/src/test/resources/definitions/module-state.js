@@ -41,6 +41,26 @@ for (const source of [
   assertEqual([source, results], [source, [1, 1]]);
 }
 
+// Nodes evaluate a module again, so they would lack a private field's value that the script has set.
+const members = '#max = 1; setMax(max) { this.#max = max; } getMax() { return this.#max; }';
+for (const value of [
+  `new (class { ${members} })()`,
+  `new (class extends class { ${members} } { #max = [this]; })()`,
+  `class { ${members.replace(/#max = 1|[sg]etMax/g, 'static $&')} }`,
+]) {
+  for (const [path, specifier, source] of [
+    ['limits.js', './limits.js', `export const limits = ${value}`],
+    ['node_modules/limits/index.js', 'limits', `exports.limits = ${value}`],
+  ]) {
+    const createFiles = (/** @type {number} */ max) => ({
+      [path]: source,
+      'main.js': formatScript(`import { limits } from '${specifier}'; limits.setMax(${max})`, 'limits.getMax()'),
+    });
+    assertEqual(await runProject(createFiles(1)), [1, 1]);
+    assertMatches(await findProjectError(createFiles(85)), /limits.* would have another value in handlers/);
+  }
+}
+
 for (const iterator of ['(function* () { for (let n = 1; ; ) yield n++; })()', '[1, 2].values()']) {
   const files = { 'node_modules/ids/index.js': `const ids = ${iterator}; export const next = (isUsed) => isUsed && ids.next().value` };
   const statement = `import { next } from 'ids'`;

@@ -26,6 +26,7 @@ for (const [statements, expression, pattern] of [
   ['const seen = []', 'seen.push(1)', /TypeError/],
   ['const counts = new Int32Array(1)', 'counts[0]++', /the run changed 'counts' in the script/],
   ['class Ids { static #n = 0; static next() { return Ids.#n++; } }', 'Ids.next()', /the run changed 'this.#n'/],
+  ['class Limits { static #max = 1; static raise() { this.#max++; } } Limits.raise()', 'Limits.name', /Limits would have another value/],
   ['class Limits {} Limits.max = 5', 'Limits.max', /Limits\["max"\] would have another value in handlers/],
   ['const next = (() => { let n = 0; return () => n++; })()', 'next()', /free variable 'n'/],
   ['const list = []; list.push(list)', 'list.length', /list is cyclic/],

@@ -149,6 +149,7 @@ public final class Bundle {
         ParsedSource source = file.getSource();
         SourceEditor editor = createEditorWithoutComments(source);
         StateTracker.instrumentSource(source, editor);
+        StateTracker.exposePrivateFields(source, editor);
         for (Reference reference : source.scopes().listFreeReferences()) {
             if (reference.name().equals("import.meta")) {
                 editor.replaceRange(reference.range(), "Object()");

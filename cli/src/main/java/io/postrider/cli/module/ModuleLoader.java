@@ -184,7 +184,7 @@ public final class ModuleLoader {
         }
         String body = file.format == ModuleFile.Format.JSON
                 ? "module.exports=JSON.parse(" + SourceEditor.quoteString(file.text) + ")"
-                : file.text;
+                : createEditor(file).getText();
         Value factory = getSupport()
                 .getContext()
                 .eval(Source.newBuilder(
@@ -231,8 +231,16 @@ public final class ModuleLoader {
                 + StateTracker.formatObject(variableNames, name -> "()=>" + name) + ");";
     }
 
-    private static String resolveSpecifiers(ModuleFile file) {
+    private static SourceEditor createEditor(ModuleFile file) {
         SourceEditor editor = new SourceEditor(file.text);
+        if (file.isParsed()) {
+            StateTracker.exposePrivateFields(file.getSource(), editor);
+        }
+        return editor;
+    }
+
+    private static String resolveSpecifiers(ModuleFile file) {
+        SourceEditor editor = createEditor(file);
         for (ModuleFile.Dependency dependency : file.dependencies) {
             Path target = dependency.target();
             if (target != null

@@ -48,6 +48,27 @@ public final class StateTracker {
         }
     }
 
+    /** Gives classes the method with which {@code inspection.js} compares the script's private fields with the shipped ones. */
+    static void exposePrivateFields(ParsedSource source, SourceEditor editor) {
+        for (Scope scope : source.scopes().scopes) {
+            if (!(scope.tree instanceof ClassDeclarationTree declaration)) {
+                continue;
+            }
+            for (boolean isStatic : List.of(false, true)) {
+                List<String> fields = listPrivateFields(declaration, isStatic);
+                if (!fields.isEmpty()) {
+                    // A subclass inherits the private fields of instances, but no static one.
+                    String prefix = isStatic
+                            ? ";static __readPrivate(){return{"
+                            : ";__readPrivate(){return{base:super.__readPrivate?.(),";
+                    editor.insertText(
+                            declaration.location.end.offset - 1,
+                            prefix + "..." + formatObject(fields, name -> name) + "}}");
+                }
+            }
+        }
+    }
+
     /** Returns an expression that reports the captured ones of {@code variables}, or an empty string. */
     static String formatTracking(Collection<Scope.Variable> variables) {
         return formatTracking(
@@ -112,16 +133,21 @@ public final class StateTracker {
         }
     }
 
+    private static List<String> listPrivateFields(ClassDeclarationTree declaration, boolean isStatic) {
+        List<String> fields = new ArrayList<>();
+        for (ParseTree element : declaration.elements) {
+            if (element instanceof FieldDeclarationTree field
+                    && field.isStatic == isStatic
+                    && field.name.toString().startsWith("#")) {
+                fields.add("this." + field.name);
+            }
+        }
+        return fields;
+    }
+
     private void instrumentClass(ClassDeclarationTree declaration) {
         for (boolean isStatic : List.of(false, true)) {
-            List<String> fields = new ArrayList<>();
-            for (ParseTree element : declaration.elements) {
-                if (element instanceof FieldDeclarationTree field
-                        && field.isStatic == isStatic
-                        && field.name.toString().startsWith("#")) {
-                    fields.add("this." + field.name);
-                }
-            }
+            List<String> fields = listPrivateFields(declaration, isStatic);
             if (!fields.isEmpty()) {
                 String tracking = formatTracking(fields, fields);
                 editor.insertText(

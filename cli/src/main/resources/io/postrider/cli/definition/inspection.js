@@ -42,6 +42,13 @@
     return members.every(([, member]) => isData(member, [...ancestors, value]));
   }
 
+  /** StateTracker.java adds the method. @param {any} object @returns {unknown} */
+  function readPrivateFields(object) {
+    try {
+      return '__readPrivate' in object ? object.__readPrivate() : undefined;
+    } catch {} // A prototype or a subclass has the method, but not the fields.
+  }
+
   /** @param {any} live @param {any} shipped @returns {string | null} An expression for a member that differs. */
   function findDifference(live, shipped, visited = new Set([globalThis])) {
     if (Object.is(live, shipped) || visited.has(live) || typeof live === 'symbol') return null;
@@ -55,7 +62,8 @@
       const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), visited);
       if (difference !== null) return nestExpression(difference, expression);
     }
-    return null;
+    const fields = readPrivateFields(live);
+    return fields !== undefined && findDifference(fields, readPrivateFields(shipped), visited) !== null ? '$' : null;
   }
 
   return {
