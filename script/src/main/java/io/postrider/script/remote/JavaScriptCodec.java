@@ -5,8 +5,10 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.Handler;
+import io.postrider.script.v8.RequestMemory;
 import io.postrider.transport.LocalSocket;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The node's end of a connection to a V8 isolate. */
 final class JavaScriptCodec implements BatchCodec {
@@ -22,6 +24,11 @@ final class JavaScriptCodec implements BatchCodec {
     public void sendBatch(
             LocalSocket socket, WorkBatch batch, IntPredicate isOwnSlot, boolean isPreemptive, boolean announcesTasks) {
         requests.sendBatch(socket, batch, isOwnSlot, isPreemptive, announcesTasks);
+    }
+
+    @Override
+    public void replaceMemory(@Nullable RequestMemory memory) {
+        requests.replaceMemory(memory);
     }
 
     @Override

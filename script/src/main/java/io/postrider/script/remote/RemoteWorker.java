@@ -9,6 +9,7 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.script.v8.RequestMemory;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
@@ -211,6 +212,10 @@ final class RemoteWorker implements HandlerWorker {
                     admission.releaseReservation();
                 };
             }
+            if (frame == Frame.SHARED_MEMORY) {
+                codec.replaceMemory(RequestMemory.tryOpen(input.readLong()));
+                return () -> {};
+            }
             int taskIndex = input.readVarInt();
             if (frame == Frame.SLOW_CODE) {
                 addCodeHash(batch, taskIndex, batch.slowCodeHashes);
@@ -260,6 +265,7 @@ final class RemoteWorker implements HandlerWorker {
 
         void disconnect() {
             connection = null;
+            codec.replaceMemory(null);
             admission.releaseReservation();
             if (socket != null) {
                 socket.close();

@@ -13,6 +13,7 @@ import io.postrider.protocol.value.PagedBriefcase;
 import io.postrider.protocol.value.ValueWriter;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.definition.DefinitionChecker;
+import io.postrider.script.v8.RequestMemory;
 import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import io.postrider.script.v8.WorkerProtocol.Command;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the requests of one connection, in the form that {@link WorkerProtocol} describes. */
 final class RequestWriter {
@@ -45,6 +47,7 @@ final class RequestWriter {
 
     private ByteWriter commands = new ByteWriter();
     private long definitionBytes;
+    private @Nullable RequestMemory memory;
 
     RequestWriter(SlotTable slots, NodeInfo location, boolean tracesLines) {
         this.tracesLines = tracesLines;
@@ -54,6 +57,13 @@ final class RequestWriter {
                 .writeString(location.getName())
                 .writeString(location.machine())
                 .writeString(location.site());
+    }
+
+    void replaceMemory(@Nullable RequestMemory successor) {
+        if (memory != null) {
+            memory.close();
+        }
+        memory = successor;
     }
 
     /** Empties {@code slot} with the next request. */
@@ -73,11 +83,10 @@ final class RequestWriter {
                 writeLoad(load);
             }
         }
-        int frameHeaderBytes = 2 * Integer.BYTES;
         tasks.truncate(0);
-        tasks.reserve(frameHeaderBytes + WorkerProtocol.REQUEST_HEADER_BYTES);
+        tasks.reserve(WorkerProtocol.REQUEST_HEADER_BYTES);
         int firstTaskIndex = writeTasks(batch, isOwnSlot);
-        int recordsPosition = tasks.getSize() - frameHeaderBytes;
+        int recordsPosition = tasks.getSize();
         int commandsPosition = recordsPosition + batch.records.getSize();
         commandParts.add(commands.toSlice());
         int byteCount = commandsPosition;
@@ -86,19 +95,23 @@ final class RequestWriter {
         }
         int taskTicks = Math.max(2, batch.minTimeSliceMs / WorkerProtocol.TICK_MS);
         int[] header = {
-            byteCount,
-            (isPreemptive ? WorkerProtocol.PREEMPTIVE_FLAG : 0) | (batch.isProbe ? WorkerProtocol.PROBE_FLAG : 0),
-            batch.getTaskCount(),
-            firstTaskIndex,
-            taskTicks,
-            announcesTasks ? 1 : 0,
-            recordsPosition,
-            commandsPosition
+            batch.getTaskCount(), firstTaskIndex, taskTicks, announcesTasks ? 1 : 0, recordsPosition, commandsPosition
         };
         for (int index = 0; index < header.length; index++) {
             LittleEndian.putInt(tasks.getArray(), Integer.BYTES * index, header[index]);
         }
         commandParts.addAll(0, List.of(tasks.toSlice(), batch.records.toSlice()));
+        int flags =
+                (isPreemptive ? WorkerProtocol.PREEMPTIVE_FLAG : 0) | (batch.isProbe ? WorkerProtocol.PROBE_FLAG : 0);
+        if (memory != null && memory.canHold(byteCount)) {
+            memory.writeRequest(commandParts);
+            commandParts.clear();
+            flags |= WorkerProtocol.SHARED_MEMORY_FLAG;
+        }
+        ByteWriter frameHeader = new ByteWriter(2 * Integer.BYTES);
+        frameHeader.writeInt(byteCount);
+        frameHeader.writeInt(flags);
+        commandParts.addFirst(frameHeader.toSlice());
         socket.send(commandParts);
         commandParts.clear();
         commands.truncate(0);

@@ -19,14 +19,20 @@ final class Session extends Thread {
     /** V8 allows itself 1 MiB, and calls Java code from there. */
     private static final long STACK_BYTES = 4 << 20;
 
+    // A connection with fewer or smaller requests would not repay its shared memory.
+    private static final int LARGE_REQUEST_BYTES = 128 << 10;
+    private static final int LARGE_REQUESTS_PER_OFFER = 32;
+
     final CompletableFuture<SocketChannel> connection = new CompletableFuture<>();
     final CompletableFuture<Isolate> createdIsolate = new CompletableFuture<>();
 
     private final WorkerOptions options;
     private final SessionWatchdog watchdog;
     private final ByteBuffer header =
-            ByteBuffer.allocateDirect(1 + 2 * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            ByteBuffer.allocateDirect(Integer.BYTES + 1 + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     private @Nullable RunSupervisor supervisor;
+    private @Nullable RequestMemory memory;
+    private int largeRequestCount;
 
     Session(WorkerOptions options, SessionWatchdog watchdog) {
         super(null, null, "script-worker", STACK_BYTES);
@@ -49,6 +55,7 @@ final class Session extends Thread {
             } finally {
                 runs.endRequest();
                 watchdog.removeSupervisor(runs);
+                replaceMemory(null);
             }
         } catch (IOException _) {
             // The node or the supervisor has closed the connection.
@@ -65,18 +72,44 @@ final class Session extends Thread {
     private void serveRequest(Isolate isolate, RunSupervisor runs) throws IOException, JavetException {
         readFully(header.clear().limit(2 * Integer.BYTES));
         int byteCount = header.getInt(0);
-        readFully(isolate.prepareInput(byteCount));
-        runs.beginRequest(header.getInt(Integer.BYTES));
+        int flags = header.getInt(Integer.BYTES);
+        if ((flags & WorkerProtocol.SHARED_MEMORY_FLAG) == 0) {
+            readFully(isolate.prepareInput(byteCount));
+        } else {
+            Objects.requireNonNull(memory).readRequest(isolate.prepareInput(byteCount));
+        }
+        runs.beginRequest(flags);
         watchdog.wakeUp();
         long startNs = System.nanoTime();
         int resultBytes = runBatch(isolate, runs, byteCount);
         runs.endRequest();
+        if (byteCount >= LARGE_REQUEST_BYTES
+                && (memory == null || !memory.canHold(byteCount))
+                && ++largeRequestCount % LARGE_REQUESTS_PER_OFFER == 0) {
+            offerMemory(byteCount);
+        }
         header.clear().putInt(1 + Integer.BYTES + resultBytes).put((byte) Frame.RESULTS.ordinal());
         header.putInt((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
         ByteBuffer[] frame = {header.flip(), isolate.getOutput(0, resultBytes)};
         while (frame[0].hasRemaining() || frame[1].hasRemaining()) {
             connection.join().write(frame);
         }
+    }
+
+    private void offerMemory(int requestBytes) throws IOException {
+        RequestMemory created = RequestMemory.tryCreate(requestBytes);
+        if (created != null) {
+            replaceMemory(created);
+            header.clear().putInt(1 + Long.BYTES).put((byte) Frame.SHARED_MEMORY.ordinal());
+            connection.join().write(header.putLong(created.id).flip());
+        }
+    }
+
+    private void replaceMemory(@Nullable RequestMemory successor) {
+        if (memory != null) {
+            memory.close();
+        }
+        memory = successor;
     }
 
     private int runBatch(Isolate isolate, RunSupervisor runs, int byteCount) throws IOException {

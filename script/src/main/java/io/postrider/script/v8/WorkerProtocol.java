@@ -30,6 +30,9 @@ public final class WorkerProtocol {
     public static final int PREEMPTIVE_FLAG = 1;
     public static final int PROBE_FLAG = 2;
 
+    /** The bytes after the flags are in the {@link RequestMemory} instead of the socket. */
+    public static final int SHARED_MEMORY_FLAG = 4;
+
     /** The line on standard output with which a process reports that it accepts connections. */
     public static final String READY_LINE = "ready";
 
@@ -71,7 +74,9 @@ public final class WorkerProtocol {
          */
         LARGE_RESULT,
         /** Like {@link #PROGRESS}, and a reason. The task has cost the isolate, and the connection ends. */
-        ABORTED
+        ABORTED,
+        /** The int64 id of a {@link RequestMemory} for later requests, which replaces the previous one. */
+        SHARED_MEMORY
     }
 
     /** An effect, which starts with a string, or a result, which starts with a task index and a completed count. */
