@@ -1,5 +1,5 @@
-// The longest time from acceptance to the run at 50,000 messages/s: on the cluster as it is, and then with new code.
-// With the argument `timers`, each message sets a timer of its own.
+// The longest time from acceptance to the run at 50,000 messages/s: in a new mailbox, with new code, and right after a move.
+// With the argument `timers`, each message sets a timer of its own. With `early`, the load starts before the group is attached.
 const MESSAGES_PER_MS = 50;
 const MESSAGE_COUNT = 250_000;
 
@@ -7,7 +7,7 @@ const defineRevision = (revision) =>
   defineGroup(
     'check',
     `{
-      createBriefcase: () => ({ timerCount: 0, maxDelaysMs: [0, 0] }),
+      createBriefcase: () => ({ timerCount: 0, maxDelaysMs: [0, 0, 0] }),
       onMessage(message, ctx) {
         const { maxDelaysMs } = ctx.briefcase;
         maxDelaysMs[${revision}] = Math.max(maxDelaysMs[${revision}], Date.now() - message.acceptedAtMs);
@@ -18,9 +18,11 @@ const defineRevision = (revision) =>
   );
 
 createMailbox('rig', { site: 'site-0', groups: defineRevision(0), params: { setsTimers: args[0] === 'timers' } });
+if (args[0] !== 'early') waitUntilHandled('rig');
 const sender = openSender();
-const messagesPerSecond = [0, 1].map((revision) => {
+const messagesPerSecond = [0, 1, 2].map((revision) => {
   if (revision > 0) replaceGroup('rig', defineRevision(revision));
+  if (revision === 2) moveMailbox('rig', { site: 'site-1' });
   const startMs = Date.now();
   for (let sentCount = 0; sentCount < MESSAGE_COUNT; sleep(2)) {
     const dueCount = Math.min(MESSAGE_COUNT, MESSAGES_PER_MS * (Date.now() - startMs));

@@ -33,6 +33,9 @@ final class RunSupervisor {
     private volatile boolean isBusy;
     private volatile boolean isProbe;
     private boolean isPreemptive;
+    /** Whether the node would blame the current step for the end of this process. */
+    private boolean isSuspect;
+
     private @Nullable Stop stop;
     private int observedStep;
     private int stepTickCount;
@@ -100,9 +103,11 @@ final class RunSupervisor {
         }
     }
 
-    /** Returns whether the current step has lasted for a whole tick. */
+    /** Returns whether the current step has lasted for a whole tick. Beside other sessions, it must not just have waited for a core. */
     synchronized boolean hasLongStep() {
-        return isBusy && stepTickCount > 0;
+        return isBusy
+                && stepTickCount > 0
+                && (!isPreemptive || stop != null || lastTick.measureCpuMs(stepStart) >= WorkerProtocol.TICK_MS / 2);
     }
 
     synchronized void beginRequest(int flags) {
@@ -114,6 +119,7 @@ final class RunSupervisor {
         isProbe = (flags & WorkerProtocol.PROBE_FLAG) != 0;
         observedStep = -1;
         stepTickCount = 0;
+        isSuspect = false;
         isBusy = true;
     }
 
@@ -153,8 +159,15 @@ final class RunSupervisor {
         int step = control.getWord(ControlBlock.STEP);
         stepTickCount = step == observedStep ? stepTickCount + 1 : 0;
         observedStep = step;
-        if (stepTickCount == 1 || tickCount % TICKS_PER_PROGRESS == 0) {
+        long sampleNs = now.mutatorNs - lastTick.mutatorNs;
+        lastTick = now;
+        boolean wasSuspect = isSuspect;
+        // Cold isolates have long steps of the runtime, and a crash beside them must not quarantine their code.
+        isSuspect = hasLongStep() && (!isPreemptive || ControlBlock.Phase.ofStep(step) != ControlBlock.Phase.RUNTIME);
+        if ((isSuspect && !wasSuspect) || tickCount % TICKS_PER_PROGRESS == 0) {
             reportProgress();
+        } else if (wasSuspect && !isSuspect && isPreemptive) {
+            sendFrame(Frame.PROGRESS, -1, "");
         }
         if (stop != null) {
             long ignoredMs = socket.isOpen() ? now.measureMutatorMs(stopTime) : now.measureCpuMs(stopTime);
@@ -169,10 +182,9 @@ final class RunSupervisor {
         } else {
             stepStart = now;
             if (isPreemptive && (phase == ControlBlock.Phase.HANDLER || phase == ControlBlock.Phase.DECODE)) {
-                sampleCode(now.mutatorNs - lastTick.mutatorNs);
+                sampleCode(sampleNs);
             }
         }
-        lastTick = now;
         return true;
     }
 
@@ -233,10 +245,14 @@ final class RunSupervisor {
     }
 
     private void sendFrame(Frame kind, String text) {
+        sendFrame(kind, control.getWord(ControlBlock.TASK_INDEX), text);
+    }
+
+    private void sendFrame(Frame kind, int taskIndex, String text) {
         ByteWriter frame = new ByteWriter();
         frame.writeInt(0);
         frame.writeByte(kind.ordinal());
-        frame.writeVarInt(control.getWord(ControlBlock.TASK_INDEX));
+        frame.writeVarInt(taskIndex);
         frame.writeVarInt(control.getWord(ControlBlock.COMPLETED_COUNT));
         frame.writeString(isolate.tracer.getFrame(control));
         frame.writeString(text);

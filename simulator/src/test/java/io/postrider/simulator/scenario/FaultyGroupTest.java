@@ -242,6 +242,26 @@ class FaultyGroupTest {
         assertThat(cluster.await(scenario.operator.getStatus()).reasons()).isEmpty();
     }
 
+    @Test
+    void isolatedGroupsDoNotWaitForTheQueueOfOtherCode() {
+        List<SendStream> streams = IntStream.range(0, 8)
+                .mapToObj(index -> scenario.createMailbox("slow/" + index, scenario.getMachine(0), "slow"))
+                .map(mailbox -> scenario.openStream(mailbox.state.name))
+                .toList();
+        cluster.await(
+                scenario.operator.replaceGroup(Selector.of("slow/*"), HandlerRuntime.defineGroup("slow", "version 9")));
+        startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true);
+        cluster.getHandlers()
+                .setBehavior(run -> run.setDurationMs(
+                        run.getInvocation().definition().name().equals("loop") ? LOOP_DURATION_MS : 50));
+
+        streams.forEach(slowStream -> slowStream.sendMessage(0));
+        scenario.scheduler.runFor(5000);
+
+        assertThat(IntStream.range(0, 8).mapToObj(index -> scenario.history.findMailbox("slow/" + index)))
+                .allMatch(mailbox -> mailbox.getGroup("slow").countRuns(Handler.MESSAGE) == 2);
+    }
+
     /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
     private List<MailboxHistory> startLoopingGroups(
             int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {

@@ -14,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class Lane {
     private final Prefetcher prefetcher = new Prefetcher();
     private final List<ArrayDeque<Group>> queues =
             Arrays.asList(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+    private final Map<String, List<Group>> delayedGroupsByCodeHash = new TreeMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private final IntArrayList pendingUnloads = new IntArrayList();
     private @Nullable HandlerWorker worker;
@@ -121,11 +124,6 @@ final class Lane {
         return fastBatch;
     }
 
-    /** Returns whether a run of the batch before the current one was preempted. */
-    boolean followsPreemption() {
-        return followsPreemption;
-    }
-
     void load(Group group, GroupDefinition definition) {
         unload(group);
         group.slot = loadSlot(group, definition);
@@ -152,13 +150,15 @@ final class Lane {
     }
 
     int getQueuedCount() {
-        return queues.stream().mapToInt(ArrayDeque::size).sum();
+        return queues.stream().mapToInt(ArrayDeque::size).sum()
+                + delayedGroupsByCodeHash.values().stream().mapToInt(List::size).sum();
     }
 
     /** Visits the running and the queued groups. Some may since have left this lane. */
     void forEachGroup(Consumer<Group> visitor) {
         taskGroups.forEach(visitor);
         queues.forEach(queue -> queue.forEach(visitor));
+        delayedGroupsByCodeHash.values().forEach(groups -> groups.forEach(visitor));
     }
 
     /** Submits no batch for {@code durationMs}. */
@@ -166,6 +166,19 @@ final class Lane {
         paused = true;
         leadership.schedule(durationMs, () -> {
             paused = false;
+            submitBatch();
+        });
+    }
+
+    /** Runs no group of that code for {@code durationMs}. Even with 0, the queued groups of other code run first. */
+    void delayCode(String codeHash, long durationMs) {
+        List<Group> groups = new ArrayList<>();
+        if (delayedGroupsByCodeHash.putIfAbsent(codeHash, groups) != null) {
+            return;
+        }
+        leadership.schedule(durationMs, () -> {
+            delayedGroupsByCodeHash.remove(codeHash);
+            getQueue(Priority.CONTINUING).addAll(groups);
             submitBatch();
         });
     }
@@ -245,6 +258,12 @@ final class Lane {
             if (group.queuedLaneIndex != index) {
                 continue;
             }
+            List<Group> delayedGroups =
+                    delayedGroupsByCodeHash.isEmpty() ? null : delayedGroupsByCodeHash.get(group.getRunningCodeHash());
+            if (delayedGroups != null) {
+                delayedGroups.add(group);
+                continue;
+            }
             group.queuedLaneIndex = Group.NONE;
             Lane selected = laneSelector.apply(group);
             if (selected != this) {
@@ -297,9 +316,7 @@ final class Lane {
     }
 
     private void closeIfUnused() {
-        if (index != LanePolicy.SHARED_LANE
-                && freeSlots.size() == slotCount
-                && queues.stream().allMatch(ArrayDeque::isEmpty)) {
+        if (index != LanePolicy.SHARED_LANE && freeSlots.size() == slotCount && getQueuedCount() == 0) {
             pendingUnloads.clear();
             close();
         }

@@ -3,6 +3,7 @@ package io.postrider.core.shard.scheduling;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.shard.term.Leadership;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the lane of a group. A group leaves the preemptive lanes only if its own run was preempted, so healthy groups do
@@ -33,6 +34,9 @@ public final class LanePolicy {
     private final CodeIncidents preemptions;
     private final CodeIncidents timeouts;
     private final CodeIncidents lostWorkers;
+
+    /** The code of the last preemption in quarantine, until that code commits there. */
+    private @Nullable String lastQuarantinedCodeHash;
 
     LanePolicy(Leadership leadership) {
         this.leadership = leadership;
@@ -99,6 +103,17 @@ public final class LanePolicy {
         }
     }
 
+    /** In quarantine, a run also costs a process start, and code is paced only while none of its groups commits. */
+    private long chooseDelayMs(String codeHash, Lane lane) {
+        if (lane.index == SUSPECT_LANE) {
+            return 2 * lane.batch.runTimeMs;
+        }
+        boolean isRepeated = codeHash.equals(lastQuarantinedCodeHash);
+        lastQuarantinedCodeHash = codeHash;
+        long elapsedMs = leadership.getMonotonicMs() - lane.batchStartMs;
+        return isRepeated ? Math.min(MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * elapsedMs) : 0;
+    }
+
     private static boolean isCrowded(Lane lane) {
         return lane.getQueuedCount() + lane.batch.getTaskCount() > MAX_UNPACED_GROUP_COUNT;
     }
@@ -121,6 +136,9 @@ public final class LanePolicy {
     }
 
     int selectLaneAfterCommit(Group group, Lane lane) {
+        if (lane.index == QUARANTINE_LANE && group.getRunningCodeHash().equals(lastQuarantinedCodeHash)) {
+            lastQuarantinedCodeHash = null;
+        }
         if (group.runLimit == MIN_RUN_LIMIT) {
             return Math.max(lane.index, SLOW_LANE);
         }
@@ -133,16 +151,12 @@ public final class LanePolicy {
         if (lane.index != SLOW_LANE || slowRuns.isMarked(codeHash)) {
             preemptions.addIncident(codeHash);
         }
+        // The repair of a group waits for the preemptions of those before it.
+        if (lane.index >= SUSPECT_LANE && group.getReplacements().isEmpty()) {
+            lane.delayCode(codeHash, isCrowded(lane) ? chooseDelayMs(codeHash, lane) : 0);
+        }
         if (lane.batch.isProbe) {
             return QUARANTINE_LANE;
-        }
-        // The repair of a group waits for the preemptions of those before it.
-        if (lane.index == QUARANTINE_LANE
-                && lane.followsPreemption()
-                && group.getReplacements().isEmpty()
-                && isCrowded(lane)) {
-            lane.pause(Math.min(
-                    MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * (leadership.getMonotonicMs() - lane.batchStartMs)));
         }
         boolean getsSecondTry =
                 lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
