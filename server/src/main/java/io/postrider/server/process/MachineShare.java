@@ -65,11 +65,13 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
     private static final int MIN_SHORT_PAUSE_CORE_COUNT = 8;
 
     /**
-     * For busy nodes with few collector threads, whose marking cannot keep up if log entries in flight are promoted. Those
-     * die in the survivor space of a large young generation instead. See journal/heap-expansion.md.
+     * For nodes with few collector threads. If log entries in flight are promoted, marking cannot keep up, and pauses touch
+     * new memory. They die in the survivor space of a large young generation instead. See journal/heap-expansion.md.
      */
-    private static final List<String> LONGER_PAUSE_OPTIONS =
-            List.of("-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1", "-XX:SurvivorRatio=3");
+    private static final List<String> SURVIVOR_OPTIONS = List.of("-XX:MaxTenuringThreshold=1", "-XX:SurvivorRatio=3");
+
+    /** A larger young generation that is not pre-touched has pauses above 100 ms. See journal/workload-shapes.md. */
+    private static final long MAX_UNTOUCHED_YOUNG_MIB = 128;
 
     /**
      * For a node with at most one core. The C2 compiler would take the core from the event loop for minutes, and a small
@@ -182,10 +184,16 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
         boolean hasDefaultCollector = overrides.stream().noneMatch(MachineShare::selectsCollector);
         if (hasDefaultCollector && coreCount > 1) {
             options.addAll(G1_OPTIONS);
-            if (processorCount >= MIN_PRE_TOUCH_CORE_COUNT && processorCount < MIN_SHORT_PAUSE_CORE_COUNT) {
-                options.addAll(LONGER_PAUSE_OPTIONS);
+            if (processorCount < MIN_SHORT_PAUSE_CORE_COUNT) {
+                options.addAll(SURVIVOR_OPTIONS);
+                long youngMib = initialHeapMib * 3 / 10;
+                if (processorCount >= MIN_PRE_TOUCH_CORE_COUNT) {
+                    options.add("-XX:MaxGCPauseMillis=10");
+                } else {
+                    youngMib = Math.min(youngMib, MAX_UNTOUCHED_YOUNG_MIB);
+                }
                 if (hasDefaultHeap) {
-                    options.add("-XX:NewSize=" + initialHeapMib * 3 / 10 + "m");
+                    options.add("-XX:NewSize=" + youngMib + "m");
                 }
             }
         }

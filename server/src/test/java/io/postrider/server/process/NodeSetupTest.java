@@ -16,6 +16,15 @@ class NodeSetupTest {
     Path directory;
 
     @Test
+    void nodesWithFewCoresCopySurvivorsOnce() {
+        assertThat(new MachineShare(2, 8L << 30).createJvmOptions(List.of(), false))
+                .containsSubsequence("-XX:MaxTenuringThreshold=0", "-XX:MaxTenuringThreshold=1", "-XX:NewSize=128m")
+                .doesNotContain("-XX:MaxGCPauseMillis=10");
+        assertThat(new MachineShare(4, 16L << 30).createJvmOptions(List.of(), false))
+                .contains("-XX:MaxTenuringThreshold=1", "-XX:NewSize=460m", "-XX:MaxGCPauseMillis=10");
+    }
+
+    @Test
     void dataDirectoryKeepsItsIdentity() throws IOException {
         assertThat(loadIdentity("a", 4)).isEqualTo(loadIdentity("a", 1));
         assertThatThrownBy(() -> loadIdentity("b", 1)).hasMessageContaining("belongs to cluster a");
