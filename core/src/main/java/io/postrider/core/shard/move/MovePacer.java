@@ -20,6 +20,9 @@ final class MovePacer {
     /** The window of a transfer spreads the copy of a larger mailbox. */
     private static final long MAX_COST_BYTES = 1 << 20;
 
+    /** The rate rises in proportion to a longer queue, so that the time to start all moves grows only logarithmically. */
+    private static final int SHORT_QUEUE_LENGTH = 128;
+
     private final Leadership leadership;
     private final ArrayDeque<OutgoingMove> queue = new ArrayDeque<>();
     private boolean isWaiting;
@@ -43,13 +46,14 @@ final class MovePacer {
     private void startDueMoves() {
         long nowNs = leadership.context.loop().getNanoTime();
         long intervalNs = leadership.entries.getIntervalNs();
+        long bytesPerInterval = BYTES_PER_INTERVAL * Math.max(queue.size(), SHORT_QUEUE_LENGTH) / SHORT_QUEUE_LENGTH;
         boolean isInPeak = leadership.entries.isInPeak();
         while (!isInPeak && !queue.isEmpty() && scheduledNs - nowNs <= intervalNs) {
             OutgoingMove move = queue.removeFirst();
             if (move.isQueued()) {
                 long costBytes =
                         Math.min(FIXED_COST_BYTES + MailboxWriter.estimateBulkBytes(move.mailbox), MAX_COST_BYTES);
-                scheduledNs = nowNs + Math.max(0, scheduledNs - nowNs) + intervalNs * costBytes / BYTES_PER_INTERVAL;
+                scheduledNs = nowNs + Math.max(0, scheduledNs - nowNs) + intervalNs * costBytes / bytesPerInterval;
                 move.start();
             }
         }
