@@ -87,3 +87,8 @@ With these in the workload, 20,400 seeds passed at 111bb35, 2 of 72,000 failed a
 
 `MoveThrottlingTest` saw no throttling for 6 of seeds 1 to 30. `OutgoingMove` estimated the remainder from applied messages only, so a copy
 looked convergent while the log held more, and that went into the pause. With the proposed bytes counted, all 30 seeds pass.
+
+## A recovery that missed a relayed node
+
+One seed in 46,000 never finished. The catalog listed a rebooted node at the address of its former copy, and had no quorum to correct that. `recover --trust-disks` got
+that node's report through a relay, so it no longer searched for it, but sent its request directly. The request now takes the relay too (`LostLinkTest`).

@@ -2,6 +2,7 @@ package io.postrider.core.catalog;
 
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
@@ -116,6 +117,7 @@ final class AssignmentPublisher {
             callCount++;
             attempt.pending = router.callNodeOrRelay(
                     assignment.entry().info(),
+                    ShardIds.CATALOG,
                     () -> chooseRelay(assignment),
                     new ClusterRequest.Assign(assignment),
                     CALL_TIMEOUT_MS,

@@ -1,7 +1,6 @@
 package io.postrider.protocol.access;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
@@ -131,11 +130,12 @@ public final class Router implements ClusterAccess {
     /** Like {@link #callNode}. If the node is silent for half of {@code timeoutMs}, it is called through the supplied relay, if any. */
     public Cancellable callNodeOrRelay(
             NodeInfo node,
+            int shardId,
             Supplier<@Nullable NodeInfo> relaySupplier,
             Request request,
             long timeoutMs,
             Consumer<Response> callback) {
-        return caller.callNode(node, relaySupplier, ShardIds.CATALOG, request, timeoutMs, callback);
+        return caller.callNode(node, relaySupplier, shardId, request, timeoutMs, callback);
     }
 
     @Override

@@ -82,7 +82,7 @@ public final class ReportCollector implements Cancellable {
     /** Tells {@code onDone} whether the node returned any report. */
     private void requestReports(NodeInfo node, ClusterRequest request, long timeoutMs, Consumer<Boolean> onDone) {
         long sentAtMs = router.getLoop().getWallClockMs();
-        steps.add(router.callNodeOrRelay(node, () -> firstResponder, request, timeoutMs, response -> {
+        steps.add(router.callNodeOrRelay(node, ShardIds.CATALOG, () -> firstResponder, request, timeoutMs, response -> {
             int previousCount = reports.size();
             if (response instanceof ClusterResponse.NodeReports result) {
                 firstResponder = Objects.requireNonNullElse(firstResponder, node);

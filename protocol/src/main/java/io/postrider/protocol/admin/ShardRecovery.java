@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader
@@ -38,6 +39,7 @@ final class ShardRecovery {
     private final List<Cancellable> replicaCalls = new ArrayList<>();
     private final Set<Integer> leaderlessIds = new TreeSet<>();
     private final Set<Integer> attemptedIds = new TreeSet<>();
+    private @Nullable NodeInfo relay;
     private long startedAtNs;
     private long stageStartedAtNs;
 
@@ -96,6 +98,7 @@ final class ShardRecovery {
         }
         if (isStageOver) {
             stageStartedAtNs = nowNs;
+            relay = reports.findFirstResponder();
             RecoveryMode mode = remainingStages.remove();
             leaderlessIds.forEach(shardId -> recoverShard(reports.listReplicas(shardId), mode));
         }
@@ -171,9 +174,10 @@ final class ShardRecovery {
     }
 
     private void requestRecovery(NodeInfo node, NodeReport.ReplicaReport replica, RecoveryMode mode) {
-        replicaCalls.add(router.callNode(
+        replicaCalls.add(router.callNodeOrRelay(
                 node,
                 replica.shardId(),
+                () -> relay,
                 new ClusterRequest.RecoverReplica(mode, replica.lastLogTerm()),
                 CALL_TIMEOUT_MS,
                 _ -> {}));

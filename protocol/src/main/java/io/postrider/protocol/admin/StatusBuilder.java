@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class StatusBuilder {
 
     private final TopologySnapshot topology;
-    private final Map<Long, NodeReport> reportsByNode = new HashMap<>();
+    private final Map<Long, NodeReport> reportsByNode = new LinkedHashMap<>();
     private final Map<Integer, List<LocatedReplica>> replicasByShard = new HashMap<>();
 
     record LocatedReplica(long nodeId, ReplicaReport report) {}
@@ -40,6 +41,16 @@ final class StatusBuilder {
                         .add(new LocatedReplica(node.nodeId(), replica));
             }
         }
+    }
+
+    /** Returns the node whose report arrived first, which therefore needed no relay. */
+    @Nullable
+    NodeInfo findFirstResponder() {
+        return reportsByNode.keySet().stream()
+                .findFirst()
+                .map(topology::getNode)
+                .map(Topology.NodeEntry::info)
+                .orElse(null);
     }
 
     List<NodeStatus> listNodes() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
@@ -159,6 +160,19 @@ class LostLinkTest {
         assertThat(scenario.cluster.await(operator.operations().getStatus()).nodes())
                 .hasSize(3)
                 .allMatch(node -> node.isUp());
+    }
+
+    @Test
+    void recoveryIncludesANodeThatOnlyTheOperatorCannotReach() {
+        scenario = new Scenario(1, Scenario.createSpec(3));
+        SimulatedClient operator = scenario.cluster.addClient(Role.OPERATOR);
+        cutLink(operator.host(), scenario.getMachine(1).getHost());
+        scenario.getMachine(0).destroy();
+        scenario.getMachine(1).cutPower();
+        scenario.getMachine(1).start();
+
+        assertThat(scenario.cluster.await(operator.operations().recover(RecoveryMode.TRUST_DISKS)))
+                .hasSize(12);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.postrider.server.node.discovery;
 
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.server.node.support.Stopwatch;
@@ -35,7 +36,12 @@ final class AdaptiveCaller {
     void callNode(NodeInfo node, @Nullable NodeInfo relay, Request request, Consumer<Response> callback) {
         Stopwatch latency = new Stopwatch(router.getLoop());
         router.callNodeOrRelay(
-                node, () -> relay, request, timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS), response -> {
+                node,
+                ShardIds.CATALOG,
+                () -> relay,
+                request,
+                timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS),
+                response -> {
                     long timeoutMs = Math.min(MAX_TIMEOUT_MS, LATENCY_FACTOR * latency.getElapsedMs());
                     if (timeoutMs > MIN_TIMEOUT_MS) {
                         timeoutsMs.put(node, timeoutMs);
