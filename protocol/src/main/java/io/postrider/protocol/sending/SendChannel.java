@@ -274,7 +274,9 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
 
     /** Reads this object at depth 0, and otherwise its buffer; see {@link SendContext#PREFETCH_COUNT}. */
     public long prefetchState(int depth) {
-        return depth == 0 ? getMailboxId() + (closed ? 1 : 0) + (stallReason == null ? 0 : 1) : buffer.prefetchFields();
+        return depth == 0
+                ? getMailboxId() + lastSendMs + (closed ? 1 : 0) + (stallReason == null ? 0 : 1)
+                : buffer.prefetchFields();
     }
 
     /** Reads what {@link #writeRun} needs, for a depth from 0 to 2. */
