@@ -109,6 +109,54 @@ Parity with the release is **not established**. These runs alternated on dedicat
 `ProjectionFuzzTest` compares random handlers with and without their projection. It found that a function stored in a body got the projected
 body as `this`. A call of a property now disables the projection, and 2,500 handlers then showed no difference.
 
+## Workers and shared memory
+
+On a shared host, equal runs of the cluster differed by over 20%. So one thread ran two builds in separate class loaders, and alternated between them
+after each batch. Equal builds then agreed within 4%, except for snapshots, which sometimes included a collection. Each had 16,667 mailboxes with
+log-uniform traffic and cold caches. Figures are ns in three rounds; only the ratio within a row carries over.
+
+| Change | Unit | Before | After |
+|---|---|---|---|
+| Generated readers decode numbers inline | A `peer` message in the worker | 285, 253, 257 | 245, 222, 224 |
+| The same | A campaign message, two groups | 1,244, 1,107, 1,160 | 1,160, 1,035, 1,097 |
+| Boxed fields of briefcases are prefetched | A `peer` message in the worker | 171, 161, 158 | 134, 125, 123 |
+| The same | A campaign message | 979, 947, 929 | 931, 894, 895 |
+| Short prefetching loops, and releases in bulk | Applying a commit | 706, 610, 706 | 612, 528, 627 |
+| The same | Applying a message | 90, 86, 95 | 90, 85, 95 |
+| Snapshots read less of an idle outbox | A mailbox | 1,689, 1,718, 1,609 | 1,542, 1,522, 1,476 |
+
+The first field prefetch relied on the escape analysis to exclude getters. A computed `__proto__` got past that and ended the isolate. A check after each
+task replaced it, and costs 3 ns per message.
+
+Shared memory was profiled once on six server cores. In 6 s, sending batches took 387 ms instead of 882, and the workers' kernel time 361 instead of 968, of about
+30,000. That run handled a quarter fewer messages on a busier host, so we estimate the gain at 2%.
+
+The client's prefetch skipped 91 bytes of `SendChannel`, which had grown. The first use of a field there took 4% of a client loop. The fix was not measured alone.
+
+| Rejected | Result |
+|---|---|
+| Storing a run's messages in one loop with local state | 1.5% of applying them, which is therefore bound by memory |
+| Reading a message page before it is written | 9% slower |
+| Message pages in huge pages | 1 to 2% slower |
+| A call site for each component in generated codecs | No gain |
+| 1 MiB or 256 KiB in flight per shard instead of 4 MiB, so that waiting messages join into longer runs | 4.47 and 4.69 million/s against 4.14 and 5.25 on six cores; 3.20 with 256 KiB |
+| No concurrent refinement; the parallel collector; other allocation prefetching; AVX2 | Within the noise of single runs |
+
+Clusters with and without the servers' changes ran `campaign` at the same time, on tmpfs. All were exact.
+
+| Nodes and rate | Thousand per CPU second without | With | p99 without, ms | With |
+|---|---|---|---|---|
+| Three on four cores, 250,000/s | 110, 103, 101, 101 | 123, 104, 101, 104 | 29, 27, 30, 43 | 20, 26, 28, 38 |
+| Three with a share of one core each, 60,000/s | 41, 39, 40 | 41, 41, 41 | 15, 13, 13 | 14, 11, 12 |
+
+Parity is still **missed**. These runs alternated on a dedicated machine, with `--server-cpus 0-11 --generator-cpus 12-23 --rate 7000000 --duration-seconds 12`,
+and all were exact:
+
+| Commit | Million messages/s | Thousand per CPU second | Cores of the servers | Of the generator |
+|---|---|---|---|---|
+| `978c30b5`, without the client's fix | 4.08, 4.18, 4.43, 4.67 | 399, 412, 409, 428 | 10.2 to 10.9 | 6.4 to 7.5 |
+| Release 0.4.0 | 4.23, 4.60, 5.44, 5.08 | 416, 439, 480, 458 | 10.2 to 11.3 | 5.3 to 6.6 |
+
 ## Kafka Streams
 
 Alternating searches at `1388aa2` on a dedicated 32-core machine, all exact. Kafka ran without fsync, and only with the commit interval of the earlier
