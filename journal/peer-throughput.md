@@ -156,6 +156,28 @@ and all were exact:
 |---|---|---|---|---|
 | `978c30b5`, without the client's fix | 4.08, 4.18, 4.43, 4.67 | 399, 412, 409, 428 | 10.2 to 10.9 | 6.4 to 7.5 |
 | Release 0.4.0 | 4.23, 4.60, 5.44, 5.08 | 416, 439, 480, 458 | 10.2 to 11.3 | 5.3 to 6.6 |
+| `28747ff5`, on a quiet host | 4.98, 4.84, 5.03, 4.51 | 430, 415, 440, 394 | 11.4 to 11.7 | 7.8 to 8.4 |
+| Release 0.4.0 | 5.03, 5.48, 6.06, 5.53 | 433, 475, 528, 483 | 11.5 to 11.6 | 6.6 to 7.2 |
+
+The medians are 11% apart in both series, and were 9% apart before these changes. So the gains above do not show at the peak. Other commits lie between those measurements too.
+
+The following are ns per message from two alternating profiles each, at 4 million messages/s on 12 cores that the nodes shared with the generator.
+
+| Stage | `978c30b5` | Release 0.4.0 |
+|---|---|---|
+| Workers with their watchdogs | 215, 215 | 156, 167 |
+| Sending batches to them | 23, 22 | None |
+| Prediction, including the storage that it takes over from apply | 69, 71 | None |
+| Snapshots | 160, 149 | 198, 215 |
+| The JVM's compiler in the nodes | 50, 47 | 117, 71 |
+| All, from the processes' CPU time | 1,724, 1,715 | 1,690, 1,796 |
+
+V8 alone needs 123 to 158 ns in the isolated test. The worker process thus costs about 75 ns more than the release's threads, or 4%, and the totals are equal here.
+The gap in an overload with separate generator cores is **not traced**. There are three untested causes:
+
+- Prediction stops only on throttled shards, while the other shards use the same saturated cores.
+- A client that shares the servers' cores sees their pressure and sends longer runs, which would hide a cost per run in the table above.
+- The generator takes 30 to 40% more CPU time per message than the release's, and shares the memory system. The client's fix did not change that.
 
 ## Kafka Streams
 
