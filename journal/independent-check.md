@@ -470,3 +470,37 @@ cancel within 30 s, probably because the load started later. The script then rec
 | `HandlingChecker`, `HeapLimitsTest`, `DeliveryFaultsTest`, `ControllerChangeTest`, `DeleteEffectTest`, `ShardStateTest`, `HttpApiTest`, the tests of `bench` | As strict for the new documented behaviour |
 | `SlowFollowerTest` | The original again |
 | `CreationShortageTest` | Restores the bound of one second that `scenario_heap` lost. |
+
+## Ninth pass: release 0.5.0 on separate machines
+
+Another model that had written none of the code ran three clusters side by side, each with an eight-core machine for its clients:
+five two-core machines with bursts (A), six one-core machines with two nodes each (B), and four two-core machines with two nodes each (C).
+In the first round, C began on 031e356, lost power under load and during moves, and continued on the new code with the state of `scenario_upgrade`.
+
+| Round | Faults in each cluster |
+|---|---|
+| 1 | The 17 kinds of `machine_faults.py`; 14 of them in C |
+| 2 | Power loss of a machine, also behind a partition; a freeze; a partition; 20 IOPS; 3% packet loss on all links; 150 ms and 20 Mbit/s for one machine; a full disk; power loss of a site and of all; a destroyed and replaced seed, which B and C first drained |
+
+| Commit | Round | Faults | Messages | Moves | Violations |
+|---|---|---|---|---|---|
+| c12d8526 | 1 | 48 | 14,120,775 | 16,350 | 23 early alarms, from a wrong check |
+| c12d8526 | 2 | 33 | 12,271,043 | 13,067 | 22 of the same, and one call of 63.5 s (Z) |
+
+### Findings
+
+| | Finding | Cause | Resolution |
+|---|---|---|---|
+| W | With Java and JavaScript groups on one shard, nodes kept discarding their shared isolate: 646 errors in 380 s. No check failed for it; it showed only in the logs. | A prefetch indexed the slot table with the marker of a foreign task. | Fixed in d05da26c. Scenarios now fail on a logged error. |
+| X | An operator's sender whose name the shared token had taken got `SENDER_EXPIRED` instead of `SENDER_FENCED`. | Its query for the generation was refused. | Fixed in 330271cc |
+| Y | Nodes in different PID namespaces with one `/tmp` deleted each other's worker sockets. A rehearsal in namespaces found it by accident. | The cleanup trusted process ids. | Fixed in da7a0872 |
+| Z | On one-core machines, a group that called `Array.from({length: 2e9})` was suspended after 63.5 s, and otherwise after 17 to 41 s. | Probably a new worker for each attempt, at a low priority on a full core, and a change of leader. | Open: a delay of the faulty group only |
+
+One full disk stopped sends to the shards that its node led for the whole 18 s, although their followers had space. That is documented.
+
+The wrong check compared a heartbeat's time on the client's clock with an alarm's time on the node's. The alarms were up to 45 ms early, and a
+separate UDP probe showed those nodes' clocks 6 to 58 ms behind. One more fell into a clock jump of 25 s. The workload now measures each
+machine's offset, and the check subtracts it. It excuses only a negative silence during a recorded jump.
+
+Two local runs on five shared cores failed `availability`, because script senders needed 25 to 30 s to start. In one, two devices started too late to send any
+heartbeat, and so had no alarm.

@@ -70,8 +70,8 @@ export const watchdog = defineGroup('watchdog', {
     const isMoving = params.sites && Math.random() < 0.02;
     if (isMoving) ctx.moveMailbox({ site: params.sites[briefcase.count % params.sites.length] });
   },
-  onTimer(timer, { briefcase, nowMs }) {
-    briefcase.alarms.push({ lastSentAtMs: briefcase.lastSentAtMs, alarmAtMs: nowMs, nextSentAtMs: null });
+  onTimer(timer, { briefcase, nowMs, location: { machine } }) {
+    briefcase.alarms.push({ lastSentAtMs: briefcase.lastSentAtMs, alarmAtMs: nowMs, machine, nextSentAtMs: null });
   },
 });
 

@@ -89,7 +89,30 @@ function readWatchdogs() {
   });
 }
 
+/** Returns, by machine, a lower bound of its clock minus this client's. The error is one acknowledgement's latency. */
+function measureClockOffsets() {
+  const clock = defineGroup('clock', {
+    onMessage({ acceptedAtMs }, { briefcase, location }) {
+      Object.assign(briefcase, { acceptedAtMs, machine: location.machine });
+    },
+  });
+  const offsetsMs = {};
+  for (const { id } of listNodes().filter(({ state }) => state === 'up')) {
+    const mailbox = `${prefix}/clock/${id}`;
+    createMailbox(mailbox, { node: id, groups: clock });
+    for (let index = 0; index < 10; index++) {
+      sendMessage(mailbox, index);
+      const acknowledgedAtMs = Date.now();
+      waitUntilHandled(mailbox);
+      const { acceptedAtMs, machine } = getBriefcase(mailbox, clock);
+      offsetsMs[machine] = Math.max(offsetsMs[machine] ?? -Infinity, acceptedAtMs - acknowledgedAtMs);
+    }
+  }
+  return offsetsMs;
+}
+
 function createApplication() {
+  recordCall('clockOffsets', {}, measureClockOffsets);
   const sites = [...new Set(listNodes().map((node) => node.site))];
   createMailboxes(sinks);
   relays.forEach((name, index) => {
@@ -255,6 +278,7 @@ function recordFinalState() {
   waitUntilHandled([...sources, ...relays], { ...CALL_OPTIONS, transitive: true, onUndelivered: 'report' });
   retryCall('readIdle', {}, readIdleMailboxes);
   retryCall('readWatchdogs', {}, readWatchdogs);
+  recordCall('clockOffsets', {}, measureClockOffsets);
   retryCall('readHttp', {}, () => detachGroup(`${prefix}/http`, 'recorder', CALL_OPTIONS)[`${prefix}/http`].events);
   retryCall('listDeadLetters', {}, () => listDeadLetters(`${prefix}/*`));
   deleteDeadLetters(`${prefix}/*`);

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from cluster_checks import DEFAULT_CALL_TIMEOUT_MS, compute_wait_ms
-from history import History
+from cluster_checks import DEFAULT_CALL_TIMEOUT_MS, MAX_ACKNOWLEDGEMENT_GAP_MS, compute_wait_ms
+from history import History, compute_overlap_ms
 
 WATCHDOG_TIMEOUT_MS = 1000
 EXPECTED_CLEANUP = {
@@ -37,6 +37,16 @@ def check_commit_timing(history: History) -> Iterator[str]:
                 yield f"{call['prefix']}: the {language} digests are {digests}"
 
 
+def is_alarm_early(history: History, alarm: dict) -> bool:
+    """`lastSentAtMs` is on the clients' clock, and `alarmAtMs` on that of the alarm's machine."""
+    offsets_ms = (call["result"].get(alarm.get("machine")) for call in history.calls["clockOffsets"])
+    offset_ms = min((offset_ms for offset_ms in offsets_ms if offset_ms is not None), default=0)
+    silence_ms = alarm["alarmAtMs"] - offset_ms - alarm["lastSentAtMs"]
+    period = {"startMs": alarm["lastSentAtMs"], "endMs": alarm["lastSentAtMs"] + MAX_ACKNOWLEDGEMENT_GAP_MS}
+    has_clock_jumped = silence_ms < 0 and compute_overlap_ms(period, history.calls["clockSkew"]) > 0
+    return silence_ms < WATCHDOG_TIMEOUT_MS and not has_clock_jumped
+
+
 def check_watchdogs(history: History) -> Iterator[str]:
     sent_counts = {mailbox: count for call in history.calls["heartbeats"] for mailbox, count in call["counts"].items()}
     for device in (device for call in history.calls["readWatchdogs"] for device in call["result"]):
@@ -48,7 +58,7 @@ def check_watchdogs(history: History) -> Iterator[str]:
             yield f"{mailbox} has no alarm, or several, after its last heartbeat: {alarms[-2:]}"
         for alarm in alarms:
             silence = {"startMs": alarm["lastSentAtMs"], "endMs": alarm["alarmAtMs"]}
-            if silence["endMs"] - silence["startMs"] < WATCHDOG_TIMEOUT_MS:
+            if is_alarm_early(history, alarm):
                 yield f"{mailbox} has the early alarm {alarm}"
             elif compute_wait_ms(history, silence) > DEFAULT_CALL_TIMEOUT_MS:
                 yield f"{mailbox} has the late alarm {alarm}"

@@ -367,6 +367,15 @@ class CheckTest(unittest.TestCase):
         for expected_text in ("false alarm", "early alarm", "no alarm", "late alarm", "heartbeats"):
             self.assert_violation(rule_checks.check_watchdogs, expected_text)
 
+    def test_converts_an_alarm_to_the_clock_of_the_clients(self):
+        alarm = self.find_result("readWatchdogs")[0]["alarms"][-1]
+        self.restore_later(self.history.calls["clockOffsets"]).append({"result": {"behind": -50, "ahead": 50}})
+        for machine, earliest_ms in (("behind", 950), ("ahead", 1050), ("unmeasured", 1000)):
+            alarm.update(machine=machine, alarmAtMs=alarm["lastSentAtMs"] + earliest_ms)
+            self.assertEqual(list(rule_checks.check_watchdogs(self.history)), [])
+            alarm["alarmAtMs"] -= 1
+            self.assert_violation(rule_checks.check_watchdogs, "early alarm")
+
     def test_rejects_a_call_that_hides_a_loss(self):
         self.find_result("probeCleanup").update(deleteWithDeadLetter=None, summaries=[])
         for expected_text in ("deleteWithDeadLetter", "summaries"):
