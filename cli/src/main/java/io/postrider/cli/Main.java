@@ -36,7 +36,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "postrider",
         description = "Replicated mailboxes that move between machines.",
-        version = "postrider 0.4.0",
+        version = "postrider 0.5.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
