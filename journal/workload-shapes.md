@@ -43,3 +43,67 @@ Each shape ran once, with its generator, on an eight-core virtual machine. The r
 - Seed 544372760 missed the gate: one of 2,052 moves failed because its destination failed over, without an injected fault.
 - The two worst shapes of the second round (544372772 and 544372776) set a timer per forwarded message. The other 14 misses had 254 to 696 ms.
 - All 16 misses have bursts. By calculation, a burst of six times the rate queues for 91 ms, so bursts alone do not explain them. No floor was measured.
+
+## Causes of the tail
+
+The following runs had three machines with one or two cores, and windows of 10 to 60 s. Other jobs shared the host and its disk: within one run
+without moves, the p99 of a second rose from about 60 to 200 ms when a build started on other cores. Where possible, variants therefore alternated every 3 s in one run.
+
+| Rank | Cause | Evidence |
+|---|---|---|
+| 1 | A burst saturates the cores | Seed 81000: all three cores were 85 to 100% busy for 150 to 200 ms after the start of a burst of 111 ms, half of it in handlers. Without moves, the p99 was 147 to 225 ms. |
+| 2 | Moves during a burst | Each bulk move starts with a burst. Seed 262445147: 165 to 190 ms in other bursts, and 450 in that one. |
+| 3 | Many moves at once | Seed 81001: 1,000 moves raised the p99 from about 45 to 210 ms. |
+| 4 | Collections | Seed 81005 has a timer per message: pauses of 30 to 40 ms, about three times a second on each node. |
+
+A lower cost per message also raises the capacity, and so the rate. It cannot remove the first cause.
+
+## Each change's own gain
+
+**Moves are paced** (`MovePacer`), and **wait out a peak** (`PeakDetector`). The p99 in milliseconds of the 2 s around a bulk move, with four or five moves per variant:
+
+| Seed | Neither | Paced | Both |
+|---|---|---|---|
+| 81000 | 223 | 287 | 219 |
+| 81001, without bursts | 284 | 209 | 224 |
+| 81004 | 418 | 304 | 423 |
+| 262445146 | 337 | 307 | 262 |
+| 262445147 | 390 | 376 | 297 |
+
+In one run each of `hot-move --variants burst` with 1,563 moves, the other traffic's p99 fell from 247 to 77 ms, and the moves took 1.5 instead of 0.6 s.
+A longer call also counts more undisturbed messages as sent during a move. The table had a fixed pace, which took a move of 30,000 idle mailboxes from 2.1 to 9.6 s or more.
+With a pace that follows the queue's length it takes 2.9 s.
+
+**Committed timers are in a hash table.** Their tree took 24% of the nodes' CPU time in seed 81005. The gain in latency was not isolated.
+
+**Nodes with two or three cores copy survivors once**, in a young generation of at least 128 MiB. They had promoted log entries in flight, so each pause touched new memory.
+
+| Load | Total pause of three nodes, ms: before | After | p99, ms: before | After |
+|---|---|---|---|---|
+| Seed 262445147 | 2,329, 2,076, 2,055 | 420, 450 | 299, 351, 247 | 202, 237 |
+| Seed 1371308941 | 1,345 | 474 | 114 | 72 |
+| `campaign` at 150,000 messages/s | 157 | 287 | 27 | 28 |
+| `peer` at 400,000 messages/s | 418, 378, 412 | 465, 412, 279 | 24, 158, 30 | 59, 114, 25 |
+
+One run of the first seed with the old collector options and a lower compiler priority also had only 348 ms of pauses, which we did not explain.
+
+On three fresh seeds, single runs showed **no gain** over `658faf0f`: 139 to 128 ms (93100), 1,248 to 1,713 (93101, not sustained) and 86 to 172 (93102).
+
+## Failures and wrong guesses
+
+- We expected batching under CPU pressure to cause the tail of chains. Limiting it to 12 times the shortest entry, removing it, removing the limit on small batches,
+  and shorter entry intervals all stayed within the noise on seeds 81000, 81002, 81004 and 81005.
+- On one core, the parallel collector and tenuring thresholds of 0 or 1 changed the total pause by at most a quarter. A young generation of 256 MiB had pauses of 90 to 134 ms.
+  Shenandoah raised the p99 to over 700 ms.
+- On two cores, an untouched young generation of 924 MiB gave `campaign` pauses of 139 ms.
+- In one run of seed 81005, a node's handler worker ran nothing for 2 s, and another's for 7 s while new worker processes started. The logs were not kept, and it did not recur.
+
+## A hop and a hot mailbox
+
+Three one-core nodes on one host, so there is no network delay. Each figure is one run.
+
+| Measurement | Milliseconds |
+|---|---|
+| p50 per hop at 2,000 messages/s: a quarter of the difference between chain lengths 4 and 0 | 1.7, 4.1, 1.8 |
+| Highest latency of `hot-move` after 5 s of warm-up, beside a campaign of 6,000 messages/s | 90, 26, 24 |
+| The same for `658faf0f` | 19, 76, 95 |
