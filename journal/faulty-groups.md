@@ -48,9 +48,10 @@ the fault lane pauses between them.
 | Evidence that a group is failing | Result |
 |---|---|
 | Its own timeout | Not built: 10 minutes for 600 groups |
-| Its own preemption, and a failure of its code | 25 ms for each group. Used while the code works for other groups with a pending replacement. |
-| A failure of its code, and no progress for `timeoutMs` | Used otherwise |
+| Its own preemption after 25 ms, and a failure of its code | Used while the code works for other groups with a pending replacement |
+| Its own preemption in a probe of 1 ms, and a failure of its code | Used otherwise. 600 groups were repaired in 2.3, 2.4 and 3.1 s. |
+| Only a failure of its code | Removed: it took the backlog of a healthy group that was queued behind the loops |
 
-Both can misjudge a healthy group that shares its code and shard with looping ones: one with runs of over 25 ms, or the only
-healthy one among hundreds. The new code then handles its backlog. Failures in preemptive lanes are no evidence, because a pause of
+The group must also make no progress for `timeoutMs`. A healthy group with runs of over 1 ms that shares its code and shard with looping ones
+can still be misjudged. The new code then handles its backlog. Failures in preemptive lanes are no evidence, because a pause of
 the process would then change which code handles the backlog of a group with occasional dead letters.

@@ -67,3 +67,40 @@ allocated as much.
 | Allocating | 15, 11 | 32, 20 |
 
 The earlier 101 and 169 ms came from five cores of a busy machine, so this is no measured gain.
+
+## Faults on many mailboxes
+
+`bench/scripts/faulty-groups.js` found four gaps. Each row has one run before and one after, with three nodes on six cores of a host
+whose load was 16 to 70, so a factor below 2 is unresolved. Changes in one row were not measured separately.
+
+| Arguments | Change | Longest wait of a healthy mailbox, ms |
+|---|---|---|
+| `java allocating 30` | Nested arrays are allocated with polls | 11,469; then 2,511 |
+| | A run is preempted after 16 MiB | 1,706; then 221 |
+| `java uninterruptible 30` | That, a stuck thread is given up after 50 ms, and the node keeps compiled jars | Most unhandled after 12 s; then 704 |
+| `js uninterruptible 30`, `js aborting 30` | An early successor with isolates, and isolation at the first loss | 550 and 1,275; then 297 and 770 |
+| `same uninterruptible 30` | A quarantine lane instead of the fault lane | Most unhandled after 11 s; then 5,424 |
+| `same looping 3000` | Probes of 1 ms without pauses | Most unhandled after 11 s; then 4,329 |
+| | Probes with pauses (kept) | 856 to 1,500 messages unhandled after 11 s |
+| | The status reports the first timeout | Reported after 3.2 s; suspended after 6.6 to 7.2 s |
+
+- Probes without pauses raised the p99 of other code from 45 to 186 and 245 ms. With pauses it was 55 and 73, beside 29 and 88 for the old lanes.
+- A crash once blamed a healthy task that had only waited for a core. We infer that from a third of the traffic stalling for 10 s, which did not recur
+  after blame required CPU time and the lanes paused by code.
+- Quarantine processes compete with the attempts, so the first suspension of `js aborting 30` moved from 4.9 to 9.6 s.
+- Wrapping built-ins was not built: `from`, `fill` and `map` ignore a termination on sparse or typed arrays, and any list would be incomplete.
+
+`bench isolation --rate 30000 --duration-seconds 10 --warm-up-seconds 15 --faulty-mailboxes 3000` at `3e93f424`, on the same six cores:
+
+| Handler | p99 in three runs, ms | One earlier run of `658faf0f` |
+|---|---|---|
+| None | 21, 20, 62 | 13 |
+| Slow | 121, 104, 108 | 57 |
+| Looping | 160, 90, 117 | 45 |
+| Allocating | 63, 66, 111 | 31 |
+| Decoding | 85, 82, 127 | 37 |
+| Uninterruptible | 658, 667, 1,137 | 696 |
+| Aborting | 1,644, 1,739, 1,516 | 1,116 |
+
+A new isolate takes 28 to 49 ms, and loading V8 with its first isolate 306 ms without a class archive. A run that ignores its stop holds its lane for
+65 ms of CPU time before that. So a shared process cannot keep the wait below 100 ms in the last two rows.

@@ -14,3 +14,10 @@ The sizes by group are computed when the total first exceeds the limit, and then
 Pausing can deadlock a cycle in which every backlog is also full. Outbox channels may fill twice the backlog limit, so
 outside senders are refused long before that. Only a cycle that multiplies its own messages reaches it, and it then stops
 visibly with nothing lost.
+
+## Control effects
+
+A control effect waited for all earlier effects and delayed all later ones, so one group's refused send could stop every group's alerts.
+Ordering only within a group would break a group that sends to a mailbox which another creates. Effects are therefore ordered within a group and
+on a target. A logged command promotes a control effect, so old logs replay unchanged. A send that is blocked still delays other groups' sends to the same
+destination, as P2 requires.

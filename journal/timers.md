@@ -64,6 +64,8 @@ Three nodes on six cores of a machine that other jobs loaded heavily.
 | The same, with deferred commits | 200,000 mailboxes with a 5 s period: cores of all nodes, one run | 2.31 | 1.41 |
 | Resets without a commit | `campaign` at 100,000 messages/s: cores without and with timers, two pairs | Not measured | 3.04 and 3.09; 2.62 and 2.72 |
 | | Its p50 and p99 in ms | | 16/46 and 19/87; 16/98 and 13/57, so within the noise |
+| | 40,000 messages/s with 500 mailboxes, where few are idle; three simultaneous pairs on three cores each: added cores, p50 and p99 | | 2, 4, 5%; 4, 4, 8%; -1, 8, 16% |
+| | The same with 4,000 mailboxes and their repeating timers, four pairs | | 11, 4, 9, 6%; 24, -8, 23, 10%; 32, -13, 35, 11% |
 | Asking clients | `campaign` at 300,000 messages/s with 30,000 mailboxes: cores of all nodes, three alternating pairs on 20 shared cores | 5.78, 4.68, 6.26 | 4.33, 7.05, 5.85; the noise exceeds the difference |
 | Deferring fewer messages | Shape 544372772 at 5,000 messages/s: p99 in ms, one pair | 11,657, not sustained | 295 |
 | | Shape 544372776 at 5,000 messages/s, one pair; 18 without timers | 625 | 15 |
