@@ -102,5 +102,7 @@ whose load was 16 to 70, so a factor below 2 is unresolved. Changes in one row w
 | Uninterruptible | 658, 667, 1,137 | 696 |
 | Aborting | 1,644, 1,739, 1,516 | 1,116 |
 
+The host had become slower: right after these runs, the slow row was 105 ms at `3e93f424` and 128 ms with the old lanes.
+
 A new isolate takes 28 to 49 ms, and loading V8 with its first isolate 306 ms without a class archive. A run that ignores its stop holds its lane for
 65 ms of CPU time before that. So a shared process cannot keep the wait below 100 ms in the last two rows.
