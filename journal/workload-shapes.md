@@ -107,3 +107,9 @@ Three one-core nodes on one host, so there is no network delay. Each figure is o
 | p50 per hop at 2,000 messages/s: a quarter of the difference between chain lengths 4 and 0 | 1.7, 4.1, 1.8 |
 | Highest latency of `hot-move` after 5 s of warm-up, beside a campaign of 6,000 messages/s | 90, 26, 24 |
 | The same for `658faf0f` | 19, 76, 95 |
+
+## Messages that waited 10 s for a timer
+
+In seed 93101, which has a chain and repeating timers, some acknowledgements took 10.0 s, the limit of a deferral. By the code, a round of queries for a later time
+waited for a deferred message, and that message's timer waited for the round. Such a round now restarts. In one pair of runs with bodies of 100 bytes, the highest latency
+fell from 10,420 to 1,724 ms. A scripted simulation with relays and pauses did not reproduce the wait, so there is no regression test.

@@ -120,6 +120,14 @@ public final class SilenceGate {
         return silence != null && silence.sequence() == channel.getLastSequence() + 1 ? silence.endMs() : 0;
     }
 
+    /** Returns whether a deferred message was sent after {@code afterMs}, and not after {@code untilMs}. */
+    boolean hasDeferredMessage(Mailbox mailbox, long afterMs, long untilMs) {
+        Deferral deferral = deferrals.get(mailbox.id);
+        return deferral != null
+                && deferral.silences().values().stream()
+                        .anyMatch(silence -> silence.endMs() > afterMs && silence.endMs() <= untilMs);
+    }
+
     void removeMailbox(Mailbox mailbox) {
         deferrals.remove(mailbox.id);
         mailbox.silenceMs = 0;
@@ -180,7 +188,8 @@ public final class SilenceGate {
         }
         if (silence.endMs() != UNKNOWN_TIME) {
             Silence previous = deferral.silences().put(channelId, silence);
-            if (previous == null || previous.sequence() != silence.sequence()) {
+            // The sender's estimate of the time can pass the due time between two attempts.
+            if (previous == null || previous.sequence() != silence.sequence() || previous.endMs() <= dueMs) {
                 leadership.execute(() -> onDeferral.accept(mailbox));
             }
         }

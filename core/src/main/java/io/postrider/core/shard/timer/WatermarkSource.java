@@ -36,7 +36,8 @@ abstract class WatermarkSource {
 
     /** Returns the watermark. If that has not passed {@code dueMs}, the listener later gets {@code mailbox}. */
     final long requestWatermarkMs(Mailbox mailbox, long dueMs) {
-        if (watermarksMs.get(mailbox.id) <= dueMs && !openRounds.containsKey(mailbox.id)) {
+        if (watermarksMs.get(mailbox.id) <= dueMs && needsNewRound(mailbox, dueMs)) {
+            cancelRound(mailbox);
             Round round = new Round(mailbox, dueMs);
             openRounds.put(mailbox.id, round);
             long delayMs = nextStartsMs.remove(mailbox.id) - leadership.clock.getNowMs();
@@ -51,6 +52,12 @@ abstract class WatermarkSource {
             }
         }
         return watermarksMs.get(mailbox.id);
+    }
+
+    /** A round for a later time can wait for a deferred message, which itself waits for the timer of {@code dueMs}. */
+    private boolean needsNewRound(Mailbox mailbox, long dueMs) {
+        Round round = openRounds.get(mailbox.id);
+        return round == null || gate.hasDeferredMessage(mailbox, dueMs, round.dueMs);
     }
 
     final boolean hasOpenRound(Mailbox mailbox) {
