@@ -74,6 +74,15 @@ In one run each of `hot-move --variants burst` with 1,563 moves, the other traff
 A longer call also counts more undisturbed messages as sent during a move. The table had a fixed pace, which took a move of 30,000 idle mailboxes from 2.1 to 9.6 s or more.
 With a pace that follows the queue's length it takes 2.9 s.
 
+**The wait for a peak was removed** after becf9e6. The main job ran on three groups of 40 machines, each with both builds, for 100 s after 40 s:
+
+| Build | p99 of all messages, ms | While moving | p99 of a move's duration |
+|---|---|---|---|
+| c12d852, with neither change | 154, 72, 137 | 220, 79, 124 | 276, 128, 183 |
+| 013bce0, with both and further commits | 131, 94, 96 | 285, 129, 122 | 571, 384, 317 |
+
+A move that waits for a slow period includes that period. The main job has not run with the pacing alone.
+
 **Committed timers are in a hash table.** Their tree took 24% of the nodes' CPU time in seed 81005. The gain in latency was not isolated.
 
 **Nodes with two or three cores copy survivors once**, in a young generation of at least 128 MiB. They had promoted log entries in flight, so each pause touched new memory.

@@ -39,39 +39,4 @@ class MovePacingTest {
         assertThat(scenario.cluster.await(moves)).hasSize(MAILBOX_COUNT);
         scenario.finishAndCheck();
     }
-
-    @Test
-    void moveDoesNotStartDuringPeak() {
-        startRigTraffic();
-        slowEntries();
-        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
-        scenario.scheduler.runFor(300);
-        assertThat(reservationCount).isZero();
-        scenario.cluster.await(move);
-        scenario.finishAndCheck();
-    }
-
-    @Test
-    void mailboxDoesNotDepartDuringPeak() {
-        startRigTraffic();
-        CompletableFuture<?> departure = scenario.runAtStep("Depart", () -> {});
-        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
-        scenario.cluster.waitUntil("the move starts", () -> reservationCount > 0);
-        slowEntries();
-        scenario.scheduler.runFor(400);
-        assertThat(departure).isNotDone();
-        scenario.scheduler.runFor(1000);
-        assertThat(move).isCompleted();
-        scenario.finishAndCheck();
-    }
-
-    private void startRigTraffic() {
-        scenario.createMailbox("rig", scenario.getMachine(0), "check");
-        scenario.startTraffic(scenario.openStream("rig"), 1000);
-        scenario.scheduler.runFor(2500);
-    }
-
-    private void slowEntries() {
-        scenario.cluster.getNetwork().setLatencyNanos(5_000_000);
-    }
 }

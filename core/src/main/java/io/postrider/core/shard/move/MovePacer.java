@@ -6,11 +6,9 @@ import java.util.ArrayDeque;
 
 /**
  * Spreads the starts of a shard's moves, so that messages do not wait behind the steps of hundreds at once. The unit of time
- * is the interval of log entries, which grows when the machines are slow or busy. No move starts during a peak. See
- * journal/workload-shapes.md.
+ * is the interval of log entries, which grows when the machines are slow or busy. See journal/workload-shapes.md.
  */
 final class MovePacer {
-    static final long PEAK_CHECK_INTERVAL_MS = 10;
 
     private static final long BYTES_PER_INTERVAL = 128 << 10;
 
@@ -47,8 +45,7 @@ final class MovePacer {
         long nowNs = leadership.context.loop().getNanoTime();
         long intervalNs = leadership.entries.getIntervalNs();
         long bytesPerInterval = BYTES_PER_INTERVAL * Math.max(queue.size(), SHORT_QUEUE_LENGTH) / SHORT_QUEUE_LENGTH;
-        boolean isInPeak = leadership.entries.isInPeak();
-        while (!isInPeak && !queue.isEmpty() && scheduledNs - nowNs <= intervalNs) {
+        while (!queue.isEmpty() && scheduledNs - nowNs <= intervalNs) {
             OutgoingMove move = queue.removeFirst();
             if (move.isQueued()) {
                 long costBytes =
@@ -59,8 +56,7 @@ final class MovePacer {
         }
         isWaiting = !queue.isEmpty();
         if (isWaiting) {
-            long delayMs = isInPeak ? PEAK_CHECK_INTERVAL_MS : Math.ceilDiv(scheduledNs - nowNs, 1_000_000);
-            leadership.schedule(delayMs, this::startDueMoves);
+            leadership.schedule(Math.ceilDiv(scheduledNs - nowNs, 1_000_000), this::startDueMoves);
         }
     }
 }

@@ -37,7 +37,6 @@ public final class OutgoingMove {
     private static final long SLOW_ROUND_MS = 50;
 
     private static final long MAX_TIMER_WAIT_MS = 15_000;
-    private static final long MAX_PEAK_WAIT_MS = 1000;
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
 
@@ -49,7 +48,6 @@ public final class OutgoingMove {
     private final Leadership leadership;
     private final MoveDriver driver;
     private final HandlerWait handlerWait;
-    private final DeferredTask peakCheck;
 
     private Phase phase = Phase.QUEUED;
     private long startMs;
@@ -88,7 +86,6 @@ public final class OutgoingMove {
         lastHandlerWaitMs = startMs;
         handlerWait = new HandlerWait(mailbox);
         streamWait = new StreamWait(leadership);
-        peakCheck = new DeferredTask(leadership, MovePacer.PEAK_CHECK_INTERVAL_MS, this::advance);
     }
 
     public String getPhaseName() {
@@ -162,14 +159,6 @@ public final class OutgoingMove {
         }
         if (drainTimer != null) {
             departIfDrained();
-            return;
-        }
-        if (leadership.entries.isInPeak()
-                && getElapsedMs() < MAX_PEAK_WAIT_MS
-                && !driver.throttledMailboxIds.contains(mailbox.id)) {
-            // Slow entries would lengthen the pause, and the messages that wait for handlers would be copied.
-            hasAwaitedGap = false;
-            peakCheck.request();
             return;
         }
         // A wait for a gap ends with a proposed batch, and another round for that batch would miss the gap.

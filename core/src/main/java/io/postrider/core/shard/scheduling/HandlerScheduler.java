@@ -197,7 +197,7 @@ public final class HandlerScheduler {
             long elapsedNs = TimeUnit.MILLISECONDS.toNanos(leadership.getMonotonicMs() - lane.batchStartMs);
             meanSharedBatchNs += (elapsedNs - meanSharedBatchNs) / SMOOTHING_COUNT;
 
-            leadership.entries.onHandlersCompleted(elapsedNs);
+            leadership.entries.onHandlersCompleted();
         }
         WorkBatch batch = lane.batch;
         lanePolicy.recordBatch(lane);

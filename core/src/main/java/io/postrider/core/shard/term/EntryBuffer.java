@@ -35,8 +35,6 @@ public final class EntryBuffer {
     private final IntArrayList proposalBytes = new IntArrayList();
     private final DeferredTask flush;
     private final EntryPacer pacer;
-    private final PeakDetector entryPeaks;
-    private final PeakDetector handlerPeaks;
     private @Nullable Cancellable timer;
     private long bufferedBytes;
     private long messageBytes;
@@ -77,8 +75,6 @@ public final class EntryBuffer {
         loop = leadership.context.loop();
         flush = new DeferredTask(leadership, 0, this::onEntryDue);
         pacer = new EntryPacer(loop.getNanoTime());
-        entryPeaks = new PeakDetector(loop.getNanoTime());
-        handlerPeaks = new PeakDetector(loop.getNanoTime());
     }
 
     public void setPredictor(Predictor value) {
@@ -109,11 +105,6 @@ public final class EntryBuffer {
         return pacer.getIntervalNs();
     }
 
-    /** Returns whether entries or batches of handlers take much longer than usual. */
-    public boolean isInPeak() {
-        return entryPeaks.isInPeak(loop.getNanoTime()) || handlerPeaks.isInPeak(loop.getNanoTime());
-    }
-
     long getBufferedBytes() {
         return bufferedBytes;
     }
@@ -139,13 +130,11 @@ public final class EntryBuffer {
     public void onEntryApplied(long elapsedNs) {
         appliedEntryCount++;
         pacer.onEntryApplied(elapsedNs);
-        entryPeaks.addSample(loop.getNanoTime(), elapsedNs);
         leadership.counters.stages.addSample(Stage.REPLICATION, elapsedNs);
     }
 
     /** The commits that are proposed in the current task still join the waiting entry. */
-    public void onHandlersCompleted(long elapsedNs) {
-        handlerPeaks.addSample(loop.getNanoTime(), elapsedNs);
+    public void onHandlersCompleted() {
         if (awaitsHandlers) {
             flush.request();
         }
