@@ -92,3 +92,8 @@ looked convergent while the log held more, and that went into the pause. With th
 
 One seed in 46,000 never finished. The catalog listed a rebooted node at the address of its former copy, and had no quorum to correct that. `recover --trust-disks` got
 that node's report through a relay, so it no longer searched for it, but sent its request directly. The request now takes the relay too (`LostLinkTest`).
+
+## An early timer of a new group
+
+One seed in 72,000 had a timer expire 397 ms early. A group that was attached just after a change of leader handled retained messages, and its first run was taken for one that the
+failover had repeated. Only groups that were present and not suspended at the start of the term now count timers from the last message (`SilenceGateTest`).

@@ -93,6 +93,9 @@ public abstract class GroupExecution {
 
     public long handlerTimeMs;
 
+    /** Whether an earlier leader may have run this group beyond its last commit. */
+    public boolean mayRepeatRuns;
+
     /** Forgets the scheduler of an earlier term. */
     public void clearExecution() {
         laneIndex = 0;

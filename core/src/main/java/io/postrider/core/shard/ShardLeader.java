@@ -85,7 +85,12 @@ final class ShardLeader implements ShardListener {
         announcer = new Reconciler(leadership, Reconciler.Round.ANNOUNCE_LOCATIONS);
         resolver = new Reconciler(leadership, Reconciler.Round.RESOLVE_CONFLICTS);
         ShardState state = leadership.state;
-        state.getMailboxes().forEach(this::onMailboxAdded);
+        for (Mailbox mailbox : state.getMailboxes()) {
+            for (Group group : mailbox.groups) {
+                group.mayRepeatRuns = group.error == null;
+            }
+            onMailboxAdded(mailbox);
+        }
         state.departures.values().forEach(this::onDeparted);
         state.deletions.values().forEach(this::onDeleted);
         state.closures.forEach(this::onClosureQueued);

@@ -3,8 +3,10 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -147,6 +149,22 @@ class SilenceGateTest {
         assertThat(streams).allMatch(stream -> stream.getUnansweredCount() == 0);
         // Each of the four timers expires before the last messages, and two after them.
         assertThat(expirationCount).isEqualTo(6);
+    }
+
+    @Test
+    void timerOfAGroupThatIsAttachedAfterAFailoverCountsFromItsRun() {
+        setTimerNames(_ -> "silence");
+        scenario.createMailbox("retained", scenario.getMachine(0));
+        sendMessages(scenario.openStream("retained"));
+        scenario.getMachine(0).kill();
+        scheduler.runFor(3000);
+
+        scenario.cluster.await(scenario.operator.attachGroup(
+                Selector.of("retained"), HandlerRuntime.defineGroup("timers", "version 1")));
+        scheduler.runFor(TIMEOUT_MS - 50);
+        assertThat(expirationCount).isZero();
+        scheduler.runFor(TIMEOUT_MS);
+        assertThat(expirationCount).isOne();
     }
 
     private void setTimerNames(Function<ReceivedMessage, String> getName) {

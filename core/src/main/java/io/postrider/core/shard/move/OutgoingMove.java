@@ -3,7 +3,6 @@ package io.postrider.core.shard.move;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.scheduling.LanePolicy;
-import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.state.Command;

@@ -117,7 +117,8 @@ public final class TimerDriver {
                 || nowMs - termStartMs > MAX_STALL_MS) {
             return nowMs;
         }
-        boolean isRepeated = group.mailbox.lastMessageClockMs != 0
+        boolean isRepeated = group.mayRepeatRuns
+                && group.mailbox.lastMessageClockMs != 0
                 && group.mailbox.lastMessageClockMs < termStartMs
                 && !group.mailbox.inbox.hasPredictions()
                 && effects.stream().allMatch(TimerDriver::isTimerEffect);
