@@ -75,3 +75,23 @@ Without a fault, the highest latency in 30 s was mostly 300 to 500 ms.
 - **Return.** It costs about 5 CPU seconds: the launcher 0.7, the JVM's start 1.2, C1 1.6, the loop 1.0, and TLS and the worker 0.6.
 
 With 200,000 mailboxes on three nodes of an overloaded host, a move to a restarted node still took 47 s, and latency reached 20 s.
+
+## Timelines on 40 machines
+
+[The manual](../docs/scaling.md#faults) has the latest runs. Three earlier ones of d3735c7 had longest waits of 194 to 261 ms after a kill, 402 to 416 after a freeze, 409 to 468 after
+an isolation and 422 to 477 after a power loss. The following are milliseconds after six kills in one traced run of ecd567a, for the victim's own shard.
+
+| Step | Values |
+|---|---|
+| The first follower sees the closed socket | 140, 141, 118, 172, 132, 145 |
+| A leader is elected | 156, 188, 143, 249, 141, 200 |
+| It serves | 205, 228, 168, 261, 148, 217 |
+| Its first acknowledgement | 238, 262, 195, 288, 160, 234 |
+| From the restart to the end of a move, s | 5.8, 4.7, 5.4, 4.2, 5.2, 7.8 |
+
+The first row alone exceeds the target. The machines' clocks differ by tens of milliseconds; on one clock, a socket on loopback closed 49 to 118 ms after the signal.
+
+| Miss | What the logs show |
+|---|---|
+| Freeze, 514 to 647 ms | The election ended after 373 to 382 ms. The successor's machine also ran devices and was 65 to 85% busy. Its takeover is not traced. |
+| Starvation | The leader resigned after 3.2, 3.4 and 6.6 s. In one run, single outputs were still 120 to 300 ms late afterwards; that is not traced. Four other starvations of 658faf0 stayed within 1.6 times the earlier p99. |

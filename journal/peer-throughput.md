@@ -179,6 +179,9 @@ The gap in an overload with separate generator cores is **not traced**. There ar
 - A client that shares the servers' cores sees their pressure and sends longer runs, which would hide a cost per run in the table above.
 - The generator takes 30 to 40% more CPU time per message than the release's, and shares the memory system. The client's fix did not change that.
 
+Single runs on a busy host, with separate generator cores, did not support the first two. The build handled 3.83 million messages/s, 3.95 without prediction, and 3.72 with also
+a sender's interval of 67 ms. The release handled 4.98.
+
 ## Kafka Streams
 
 Alternating searches at `1388aa2` on a dedicated 32-core machine, all exact. Kafka ran without fsync, and only with the commit interval of the earlier

@@ -38,6 +38,9 @@ It sets `G1PeriodicGCInterval` until the cycle begins, because `HeapGuard` needs
 
 ## Not fixed
 
+An hour of c12d852 with the same load still grew: 3.2 GiB after 2 minutes, 3.9 after 20, 4.1 after 40 and 4.5 after 60. Builds saturated its cores in the first minutes, which
+probably expanded the heaps. So the trigger's gain is **not shown**.
+
 **A node with one core** still grows. The serial collector of JDK 25 expands the old generation instead of collecting it: with
 10,000 mailboxes and 15,000 messages/s, a node went from 275 to 517 MiB in 16 minutes without a full collection. The maximum heap bounds this.
 The only remedy is a full collection, and four forced ones paused for 116 to 842 ms on the shared cores.
