@@ -486,6 +486,15 @@ In the first round, C began on 031e356, lost power under load and during moves, 
 |---|---|---|---|---|---|
 | c12d8526 | 1 | 48 | 14,120,775 | 16,350 | 23 early alarms, from a wrong check |
 | c12d8526 | 2 | 33 | 12,271,043 | 13,067 | 22 of the same, and one call of 63.5 s (Z) |
+| 837f5539 | 1 on B and C | 34 | 5,720,587 | 10,313 | 0 |
+| 837f5539 | 2 on A and B | 22 | 8,151,114 | 7,559 | One call of 92.8 s (Z) |
+
+The repeat ran its four clusters at once, three of them with six-core clients. Its 665,002 heartbeats raised no false alarm, and all 144 silent devices raised
+theirs. Nodes logged errors only for killed workers, and when a clone displaced its original. The 43 scenarios passed at the first attempt, and so did a local
+run with two recoveries and five drains.
+
+Of the 22 scripts that reproduce wrong results of 0.4.0, 20 gave the right result as written. The other two did after a change of their set-up: one waits for `healthy` despite a
+wrong clock, and one deletes an unread message without `force`. Finding V of the eighth pass recurred in 2 of about 1,000 trials. Its code is `SENDER_EXPIRED`, as documented.
 
 ### Findings
 
@@ -494,7 +503,7 @@ In the first round, C began on 031e356, lost power under load and during moves, 
 | W | With Java and JavaScript groups on one shard, nodes kept discarding their shared isolate: 646 errors in 380 s. No check failed for it; it showed only in the logs. | A prefetch indexed the slot table with the marker of a foreign task. | Fixed in d05da26c. Scenarios now fail on a logged error. |
 | X | An operator's sender whose name the shared token had taken got `SENDER_EXPIRED` instead of `SENDER_FENCED`. | Its query for the generation was refused. | Fixed in 330271cc |
 | Y | Nodes in different PID namespaces with one `/tmp` deleted each other's worker sockets. A rehearsal in namespaces found it by accident. | The cleanup trusted process ids. | Fixed in da7a0872 |
-| Z | On one-core machines, a group that called `Array.from({length: 2e9})` was suspended after 63.5 s, and otherwise after 17 to 41 s. | Probably a new worker for each attempt, at a low priority on a full core, and a change of leader. | Open: a delay of the faulty group only |
+| Z | On one-core machines, groups whose run cannot be stopped were suspended after up to 63.5 s, and 92.8 s in the repeat. Most needed 7 to 41 s. A default `waitUntilHandled` would time out. | Unconfirmed. Each attempt starts a worker at a low priority. The first case had a full core, and the second overlapped a slow disk. | Open: a delay of the faulty group only |
 
 One full disk stopped sends to the shards that its node led for the whole 18 s, although their followers had space. That is documented.
 

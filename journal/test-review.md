@@ -66,3 +66,8 @@ it returns, and only a mailbox's first consumer may start early.
 | `SerialEntriesTest` | Counts from the leader's last index instead of the applied one | The original was wrong: it counted the isolation probe that the previous message had caused. The change excused any number of uncommitted entries; it now excuses one. |
 | `ChannelApplierTest` | The shared token may take an operator's sender name again | It follows the documented rule, but had also lost the cases of lower and equal generations, which are restored. It did not ask what the displaced sender learns: `SENDER_EXPIRED` instead of `SENDER_FENCED`. |
 | `TestGroup`, `WorkerIsolationTest`, `StaleCatalogTest`, `IdleSubscriptionTest` | Bounds on repeats and waits | Stricter |
+
+## Changes from `658faf0f` to `837f5539`
+
+No test of `658faf0f` lost an assertion, seed or bound. `PeakDetectorTest` and two cases of `MovePacingTest` were added and then removed with their mechanism.
+Two new tests of shared memory are skipped where `/dev/shm` is missing or small.
