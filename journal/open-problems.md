@@ -29,7 +29,7 @@
 
 - Beside 3,000 faulty mailboxes, others miss their p99 of 100 ms, and by over a second if a built-in aborts V8. Healthy groups that share their code with 3,000 looping
   ones wait over 10 s. Under such faults the first suspension takes 6 to over 10 s.
-- On a saturated core, a group that calls `Array.from({length: 2e9})` was suspended after 17 to 41 s, and once after 64 s, when a wait would already have timed out.
+- On a saturated core, a group that calls `Array.from({length: 2e9})` was suspended after 17 to 41 s, and twice after 64 and 93 s. That fails the black-box check's limit of 60 s for a call.
 - Beside uninterruptible Java handlers, other Java groups have a p99 of 1.0 to 1.3 s.
 - During a repair, `replaceGroup` can take a healthy group with runs over 1 ms for a faulty one, and give its backlog to the new code.
 - Messages that precede a node's first attach wait 290 to 460 ms. A running control effect delays those of other groups.
