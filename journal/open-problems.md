@@ -21,6 +21,7 @@
 - `peer` is [11% slower](peer-throughput.md) than in release 0.4.0, of which 4 points are traced. Its generator, with the Java client, needs 30 to 40% more CPU time per message.
 - [Resident memory](resident-memory.md) still grows under churn, and on one core up to the maximum heap.
 - A script's `send` and `poll` have 50 to 80% of their earlier rate, and a quarter for arrays of small objects.
+- HTTP batches reached 81,000 to 135,000 messages/s, against 169,000 to 203,000 with an earlier commit and script. The two have not been compared directly.
 - A device machine saturates on small batches to many shards; see [the options](sender-fan-out.md). Set-up on 999 machines takes 40 s.
 - [Delegation](delegation.md) changed a leader 47 times in eleven minutes on 40 machines. A claim by a move to a named machine ends with the node's process.
 - A message waits up to 6 s if its own watchdog is overdue while another client is dead.
@@ -72,6 +73,9 @@
 - `MoveBetweenBatchesTest` would fail for 6 of 800 seeds, with one more redirect. Older regression seeds no longer replay their failures.
 - `SmallBatchLimiterTest` allows a wait of 770 ms instead of 270. `TimerChecker` allows an earlier expiration after a change of leader.
 - [The audit](library-audit.md) lists the decoders that were not fuzzed, and the libraries that were not read.
+- The `protocol` module still holds the client's engine and the recovery tools. ArchUnit forbids cycles of packages, but not of classes, and its rule for leader-only
+  state exempts `snapshotNumber`. Twelve class names occur twice. The simulator runs neither `CpuPressure` nor `CpuLoad`.
+- The last black-box check had no delays between sites, at most 12 nodes per cluster, and no `recover` on separate machines.
 - `projection.js` and `escape-analysis.js` each scan source text without a parser. `LeaderWarmUp` and `ArrivalWarmUp` have similar code.
 - `CpuPressure` takes a lock that all loops share, reads `/proc` on an event loop, and does not see a container's CPU quota. `SharedWorker` and `--no-turbofan` are special cases for one core.
 - The status summary at 2,000 nodes and the dashboard at 600 machines were tested with generated reports.
