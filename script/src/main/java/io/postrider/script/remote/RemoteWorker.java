@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -149,6 +150,7 @@ final class RemoteWorker implements HandlerWorker {
     private final class IsolateConnection implements LocalSocket.Listener {
         private final boolean ownsProcess;
         private final WorkerProcess process;
+        private final boolean wasProcessReady;
         private final ResultAdmission admission = new ResultAdmission(loop);
         private final SlotTable slots = new SlotTable();
         private final BatchCodec codec = pool.kind.createCodec(slots, location, mode == WorkerMode.DEDICATED);
@@ -164,6 +166,7 @@ final class RemoteWorker implements HandlerWorker {
         IsolateConnection(boolean ownsProcess) {
             this.ownsProcess = ownsProcess;
             process = ownsProcess ? pool.acquireDedicated() : pool.getOrStartShared();
+            wasProcessReady = process.socketPath.state() == Future.State.SUCCESS;
             var _ = process.socketPath.whenComplete((path, _) -> loop.execute(() -> {
                 if (path == null) {
                     loop.schedule(RESTART_DELAY_MS, TimeUnit.MILLISECONDS, this::onClose);
@@ -239,6 +242,13 @@ final class RemoteWorker implements HandlerWorker {
         @Override
         public void onClose() {
             if (connection != this) {
+                return;
+            }
+            if (!isConnected && wasProcessReady) {
+                // The pool had not noticed the end of this process, which got no batch.
+                process.kill();
+                disconnect();
+                sendNextBatch();
                 return;
             }
             if (!isConnected || process.isKilled()) {

@@ -3,12 +3,14 @@ package io.postrider.script.v8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.postrider.script.Fixtures;
 import io.postrider.script.TestGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RequestMemoryTest {
@@ -33,6 +35,8 @@ class RequestMemoryTest {
                     .singleElement()
                     .matches(line -> line.endsWith("(deleted)"));
         }
+        // The group closes its worker in a task of the loop.
+        CompletableFuture.runAsync(() -> {}, Fixtures.LOOP::execute).join();
         assertThat(listMappings()).isSubsetOf(earlierMappings);
     }
 
