@@ -51,6 +51,9 @@ public final class Mailbox extends MailboxLeaderFields {
 
     public TimerUsage timerUsage = TimerUsage.UNKNOWN;
 
+    /** The format in which it was created or to which it was migrated, or 0 before format 3. */
+    public int formatVersion;
+
     public @Nullable String controller;
     /** The {@link SpecHash} of the creation, or 0 until a mailbox of format 1 is migrated. */
     public long specHash;

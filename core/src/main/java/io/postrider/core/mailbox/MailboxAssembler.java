@@ -74,6 +74,7 @@ public final class MailboxAssembler {
         mailbox.moveHold = header.moveHold();
         mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
         mailbox.timerUsage = header.timerUsage();
+        mailbox.formatVersion = header.formatVersion();
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();

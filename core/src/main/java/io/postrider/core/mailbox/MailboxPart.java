@@ -46,7 +46,8 @@ public sealed interface MailboxPart {
             long lastMessageAtMs,
             long missedMessageCount,
             long lastMessageClockMs,
-            TimerUsage timerUsage)
+            TimerUsage timerUsage,
+            int formatVersion)
             implements MailboxPart {}
 
     @Tag(2)

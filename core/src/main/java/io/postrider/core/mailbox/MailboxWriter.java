@@ -131,7 +131,8 @@ public final class MailboxWriter {
                 mailbox.lastMessageAtMs,
                 mailbox.missedMessageCount,
                 mailbox.lastMessageClockMs,
-                mailbox.timerUsage));
+                mailbox.timerUsage,
+                mailbox.formatVersion));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

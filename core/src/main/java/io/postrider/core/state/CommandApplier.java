@@ -48,6 +48,11 @@ public final class CommandApplier {
         state.timeMs = entry.timeMs();
         state.isFormat1Entry = entry.clockMs() == 0;
         state.clockMs = state.isFormat1Entry ? entry.timeMs() : entry.clockMs();
+        int previousVersion = state.formatVersion;
+        state.formatVersion = state.isFormat1Entry ? 1 : Math.max(2, entry.formatVersion());
+        if (state.formatVersion > previousVersion) {
+            new Format2Migration(state).migrateMailboxes();
+        }
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
@@ -137,6 +142,7 @@ public final class CommandApplier {
                     Mailbox mailbox = new Mailbox(item.mailboxId(), item.name(), state.store);
                     mailbox.controller = installation.controller();
                     mailbox.specHash = installation.specHash();
+                    mailbox.formatVersion = state.formatVersion >= 3 ? state.formatVersion : 0;
                     state.addMailbox(mailbox);
                     groups.attach(mailbox, installation.groups());
                     migration.migrateMailbox(mailbox);

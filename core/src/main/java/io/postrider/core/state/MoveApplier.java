@@ -167,6 +167,7 @@ final class MoveApplier {
             mailbox.inbox.addEvent(new Event(Handler.ARRIVAL, state.timeMs, 0, ""));
         }
         state.addMailbox(mailbox);
+        new Format2Migration(state).migrateMailbox(mailbox);
         new Format1Migration(state).migrateMailbox(mailbox);
     }
 }

@@ -61,6 +61,8 @@ public final class ShardState {
     /** Whether the entry that is being applied has format 1. */
     boolean isFormat1Entry;
 
+    int formatVersion;
+
     int snapshotNumber;
 
     @Nullable
@@ -73,6 +75,14 @@ public final class ShardState {
     public ShardState(int shardId, MessageStore store) {
         this.shardId = shardId;
         this.store = store;
+    }
+
+    /**
+     * Returns the format version of the entry that is being applied. Replicas replay from different snapshots, so an entry
+     * of an earlier format must keep its effect.
+     */
+    public int getFormatVersion() {
+        return formatVersion;
     }
 
     /** Returns the mailboxes that this shard owns and serves. */

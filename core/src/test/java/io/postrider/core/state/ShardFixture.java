@@ -51,7 +51,9 @@ final class ShardFixture implements PageAllocator {
     Response apply(Command command) {
         Response[] response = {Response.DONE};
         applier.applyEntry(
-                new LogEntry(1, 1000, List.of(command), false, 1000), 1, List.of(value -> response[0] = value));
+                new LogEntry(1, 1000, List.of(command), false, 1000, LogEntry.FORMAT_VERSION),
+                1,
+                List.of(value -> response[0] = value));
         return response[0];
     }
 

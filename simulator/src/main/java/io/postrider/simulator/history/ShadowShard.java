@@ -79,7 +79,13 @@ public final class ShadowShard implements ShardListener {
                     ? apply.group().operation()
                     : null;
             applier.applyEntry(
-                    new LogEntry(entry.term(), entry.timeMs(), List.of(command), false, entry.clockMs()),
+                    new LogEntry(
+                            entry.term(),
+                            entry.timeMs(),
+                            List.of(command),
+                            false,
+                            entry.clockMs(),
+                            entry.formatVersion()),
                     term,
                     List.of());
         }

@@ -31,7 +31,8 @@ import org.junit.jupiter.api.Test;
  * every declaration that a codec uses. After a deliberate change, run it with {@code -DupdateFixtures}.
  */
 class FormatSchemaTest {
-    private static final Path SCHEMA_FILE = Path.of("src/test/resources/format-2.schema");
+    private static final Path SCHEMA_FILE = Path.of("src/test/resources/format-3.schema");
+    private static final Path FORMAT_2_FILE = Path.of("src/test/resources/format-2.schema");
 
     private static final Path FORMAT_1_FILE =
             Path.of("../protocol/src/main/resources/io/postrider/protocol/codec/format-1.schema");
@@ -82,8 +83,27 @@ class FormatSchemaTest {
     }
 
     @Test
-    void declarationsMatchFormatVersion2() throws IOException {
+    void declarationsExtendFormatVersion2() throws IOException {
+        for (String released : Files.readAllLines(FORMAT_2_FILE)) {
+            String heading = released.substring(0, released.indexOf('(') + 1);
+            List<String> expected = listMembers(released);
+            assertThat(declarations)
+                    .filteredOn(current -> current.startsWith(heading))
+                    .map(FormatSchemaTest::listMembers)
+                    .as(released)
+                    .anyMatch(members -> heading.endsWith(" union(")
+                            ? members.containsAll(expected)
+                            : Collections.indexOfSubList(members, expected) == 0);
+        }
+    }
 
+    private static List<String> listMembers(String declaration) {
+        String members = declaration.substring(declaration.indexOf('(') + 1, declaration.length() - 1);
+        return members.isEmpty() ? List.of() : List.of(members.split(", "));
+    }
+
+    @Test
+    void declarationsMatchFormatVersion3() throws IOException {
         if (Boolean.getBoolean("updateFixtures")) {
             Files.write(SCHEMA_FILE, declarations);
         }

@@ -113,7 +113,7 @@ class StateDivergenceTest {
     private void corruptMailbox(int machineIndex) {
         Command change = new Command.RaiseEpoch(location.mailboxId(), location.epoch(), location.epoch() + 1);
         findReplica(location.shardId(), machineIndex)
-                .corruptState(LogEntry.CODEC.encode(new LogEntry(0, 0, List.of(change), false, 0)));
+                .corruptState(LogEntry.CODEC.encode(new LogEntry(0, 0, List.of(change), false, 0, 0)));
     }
 
     private void assertStop(int shardId) {

@@ -64,7 +64,13 @@ public final class EntryBuffer {
     public record Proposal(LogEntry entry, List<@Nullable Consumer<Response>> callbacks, long proposedAtNs) {
         Proposal withTime(long timeMs, long clockMs, long nowNs) {
             return new Proposal(
-                    new LogEntry(entry.term(), timeMs, entry.commands(), entry.isCheckpoint(), clockMs),
+                    new LogEntry(
+                            entry.term(),
+                            timeMs,
+                            entry.commands(),
+                            entry.isCheckpoint(),
+                            clockMs,
+                            entry.formatVersion()),
                     callbacks,
                     nowNs);
         }
@@ -159,7 +165,9 @@ public final class EntryBuffer {
     private void addProposal(boolean isCheckpoint) {
         startedEntryCount++;
         proposals.add(new Proposal(
-                new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint, 0), new ArrayList<>(), 0));
+                new LogEntry(leadership.term, 0, new ArrayList<>(), isCheckpoint, 0, LogEntry.FORMAT_VERSION),
+                new ArrayList<>(),
+                0));
         proposalBytes.push(COMMAND_BYTES);
     }
 

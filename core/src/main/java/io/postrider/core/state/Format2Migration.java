@@ -1,0 +1,28 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Mailbox;
+import java.util.List;
+
+/**
+ * Converts each mailbox of an earlier format once: before the commands of its shard's first entry of format 3, or at its
+ * arrival. A mailbox of format 1 gets {@link Format1Migration} afterwards.
+ */
+final class Format2Migration {
+    private final ShardState state;
+
+    Format2Migration(ShardState state) {
+        this.state = state;
+    }
+
+    void migrateMailboxes() {
+        List.copyOf(state.getMailboxes()).forEach(this::migrateMailbox);
+    }
+
+    void migrateMailbox(Mailbox mailbox) {
+        if (mailbox.formatVersion >= 3 || state.formatVersion < 3) {
+            return;
+        }
+        state.prepareUpdate(mailbox);
+        mailbox.formatVersion = 3;
+    }
+}
