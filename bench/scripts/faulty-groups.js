@@ -62,7 +62,7 @@ for (const name of faultyNames) sender.send(name, 0);
 if (repair) {
   sendLoad(1000);
   const callAtMs = Date.now();
-  replaceGroup(faultyNames, defineCheck('', ''));
+  replaceGroup(faultyNames, defineCheck('', ''), { immediate: true });
   result.repairMs =
     Date.now() - callAtMs + sendLoad(6000, () => listMailboxes(faultyNames).every(({ backlog }) => backlog === 0));
 } else {

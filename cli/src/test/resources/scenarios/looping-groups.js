@@ -17,7 +17,7 @@ for (const name of analysisNames) {
 sender.close();
 waitUntilHandled(analysisNames);
 
-replaceGroup(loopNames, defineGroup('check', { onMessage(message, ctx) { ctx.briefcase = true; } }));
+replaceGroup(loopNames, defineGroup('check', { onMessage(message, ctx) { ctx.briefcase = true; } }), { immediate: true });
 const names = [...loopNames, ...analysisNames];
 waitUntilHandled(names);
 assertEqual(Object.values(getBriefcases(names, 'check')), names.map(() => true));

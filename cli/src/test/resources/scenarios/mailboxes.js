@@ -10,6 +10,14 @@ assertEqual(listMailboxes('boxes/*').map((mailbox) => mailbox.site), ['site-0', 
 assertEqual(['boxes/1', 'boxes/none'].map(describeMailbox).map((mailbox) => mailbox && mailbox.machine), ['machine-1', null]);
 assertEqual(describeMailbox('boxes/0').replicas.length, 3);
 
+// Each option of an item has its own default.
+const echo = defineGroup('echo', { createBriefcase: (params) => params });
+const items = [{ name: 'defaults/groups', groups: [echo, recorder] }, { name: 'defaults/params', params: { max: 1 } }];
+createMailboxes(items, { groups: echo, params: { max: 85 } });
+createMailboxes([{ name: 'defaults/single', groups: echo }], { params: { max: 2 } });
+assertEqual(['groups', 'params', 'single'].map((name) => getBriefcase(`defaults/${name}`, echo).max), [85, 1, 2]);
+deleteMailbox('defaults/*');
+
 // The first group gets the retained messages, and a later one does not.
 sendMessage('boxes/0', 'retained');
 attachGroup('boxes/*', recorder);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class MailboxFunctions {
     private static final List<String> MAILBOX_KEYS =
             List.of("name", "site", "machine", "node", "groups", "params", "onError", "controller");
+    private static final List<String> GROUP_KEYS = List.of("groups", "params", "onError");
     private static final List<String> MOVE_KEYS = List.of("name", "site", "machine", "node");
 
     private MailboxFunctions() {}
@@ -72,19 +73,27 @@ final class MailboxFunctions {
 
     private static void createMailbox(Call call) {
         Options options = readCreateOptions(call);
+        checkGroupOptions(options);
         MailboxSpec mailbox = readMailbox(call.getRuntime().getValues(), call.getString(0, "name"), options);
         call.runOperation(options, client -> client.createMailbox(mailbox));
     }
 
     private static void createMailboxes(Call call) {
         Options options = readCreateOptions(call);
-        MailboxSpec defaults = readMailbox(call.getRuntime().getValues(), "", options);
+        ScriptValues values = call.getRuntime().getValues();
+        MailboxSpec defaults = readMailbox(values, "", options);
         List<MailboxSpec> mailboxes = Arguments.readList(call.getValue(0), "mailboxes", item -> {
             if (item.isString()) {
+                checkGroupOptions(options);
                 return new MailboxSpec(item.asString(), defaults.target(), defaults.groups(), defaults.controller());
             }
             Options members = new Options(item, "an item of mailboxes", MAILBOX_KEYS);
-            MailboxSpec mailbox = readMailbox(call.getRuntime().getValues(), members.getString("name"), members);
+            boolean hasOwnGroups = GROUP_KEYS.stream().anyMatch(key -> members.findValue(key) != null);
+            if (hasOwnGroups || options.findValue("groups") == null) {
+                members.addDefaults(options, GROUP_KEYS);
+            }
+            checkGroupOptions(members);
+            MailboxSpec mailbox = readMailbox(values, members.getString("name"), members);
             return new MailboxSpec(
                     mailbox.name(),
                     mailbox.target().equals(Target.ANY) ? defaults.target() : mailbox.target(),
@@ -98,13 +107,17 @@ final class MailboxFunctions {
         return call.getOptions(1, MAILBOX_KEYS.stream().skip(1).toArray(String[]::new));
     }
 
+    private static void checkGroupOptions(Options options) {
+        if (options.findValue("groups") == null
+                && GROUP_KEYS.stream().anyMatch(key -> options.findValue(key) != null)) {
+            throw new IllegalArgumentException("the options 'params' and 'onError' need 'groups'");
+        }
+    }
+
     private static MailboxSpec readMailbox(ScriptValues values, String name, Options options) {
         ScriptBridge bridge = values.getBridge();
         Value groups = options.findValue("groups");
         Value controller = options.findValue("controller");
-        if (groups == null && (options.findValue("params") != null || options.findValue("onError") != null)) {
-            throw new IllegalArgumentException("the options 'params' and 'onError' need 'groups' in the same object");
-        }
         return new MailboxSpec(
                 name,
                 options.getTarget(),

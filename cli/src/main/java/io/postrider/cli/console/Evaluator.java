@@ -1,10 +1,10 @@
 package io.postrider.cli.console;
 
 import io.postrider.cli.io.Output;
+import io.postrider.cli.module.TopLevelAwait;
 import io.postrider.cli.runtime.ControlRuntime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.graalvm.polyglot.PolyglotException;
 import org.graalvm.polyglot.Source;
@@ -14,19 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates the console's inputs and prints their results. */
 final class Evaluator {
     private static final Pattern AWAIT = Pattern.compile("\\bawait\\b");
-    private static final Pattern DECLARATION = Pattern.compile("(?:const|let|var)\\s+([^=]+)=(.*)", Pattern.DOTALL);
     /** The parser does not classify an open template literal, comment or try statement as incomplete. */
     private static final List<String> TERMINATORS = List.of("", "`", "*/", "finally {}");
 
     private static final String INTERRUPTED_MESSAGE = "Interrupted. A cancelled call may have taken effect.";
 
-    /**
-     * One way to read an input.
-     *
-     * @param bindingPattern the variables to declare from the awaited result, if any
-     */
-    private record Interpretation(
-            String code, boolean isAsync, @Nullable String bindingPattern) {}
+    /** One way to read an input. */
+    private record Interpretation(String code, boolean isAsync) {}
 
     private final ControlRuntime runtime;
     private final Output output;
@@ -81,19 +75,14 @@ final class Evaluator {
         Interpretation interpretation = listInterpretations(input).stream()
                 .filter(candidate -> findSyntaxError(candidate.code()) == null)
                 .findFirst()
-                .orElse(new Interpretation(input, false, null));
+                .orElse(new Interpretation(input, false));
         Value result =
                 runtime.getContext().eval(createSource(runtime.getModules().adaptConsoleInput(interpretation.code())));
         if (!interpretation.isAsync()) {
             runtime.runTimers();
             return result;
         }
-        Value awaited = runtime.awaitPromise(result);
-        if (interpretation.bindingPattern() == null) {
-            return awaited;
-        }
-        runtime.getGlobals().getObject().putMember("_", awaited);
-        return runtime.getContext().eval(createSource("var " + interpretation.bindingPattern() + " = globalThis._"));
+        return runtime.awaitPromise(result);
     }
 
     /** An object literal is preferred to a block, and {@code await} needs an enclosing function. */
@@ -101,19 +90,18 @@ final class Evaluator {
         String expression = input.strip().replaceFirst(";$", "");
         List<Interpretation> interpretations = new ArrayList<>();
         if (expression.startsWith("{")) {
-            interpretations.add(new Interpretation("0, " + expression, false, null));
+            interpretations.add(new Interpretation("0, " + expression, false));
         }
         if (!expression.startsWith("await ")) {
-            interpretations.add(new Interpretation(input, false, null));
+            interpretations.add(new Interpretation(input, false));
         }
         if (AWAIT.matcher(input).find()) {
-            Matcher declaration = DECLARATION.matcher(expression);
-            if (declaration.matches()) {
-                interpretations.add(new Interpretation(
-                        "(async () => (" + declaration.group(2) + "\n))()", true, declaration.group(1)));
+            interpretations.add(new Interpretation("(async () => (" + expression + "\n))()", true));
+            try {
+                interpretations.add(new Interpretation(TopLevelAwait.wrapStatements(input), true));
+            } catch (IllegalArgumentException _) {
+                // The engine reports the syntax error.
             }
-            interpretations.add(new Interpretation("(async () => (" + expression + "\n))()", true, null));
-            interpretations.add(new Interpretation("(async () => {" + input + "\n})()", true, null));
         }
         return interpretations;
     }

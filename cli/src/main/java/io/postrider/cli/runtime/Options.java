@@ -35,6 +35,11 @@ public final class Options {
         }
     }
 
+    /** Takes each absent member of {@code keys} from {@code defaults}. */
+    public void addDefaults(Options defaults, List<String> keys) {
+        keys.forEach(key -> members.computeIfAbsent(key, defaults.members::get));
+    }
+
     public @Nullable Value findValue(String key) {
         return members.get(key);
     }

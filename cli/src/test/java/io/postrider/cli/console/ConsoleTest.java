@@ -54,6 +54,21 @@ class ConsoleTest {
     }
 
     @Test
+    void inputWithAwaitKeepsAllItsDeclarations() {
+        String input = """
+                const max = await 85, min = 5
+                const first = await 1; const second = 2
+                let { count } = await { count: 3 }; function addOne() { return ++count; } class Limit {}
+                for (var index = 0; index < 2; index++) { var last = await index; let local = 1; }
+                addOne()
+                console.log(max, min, first, second, count, Limit.name, index, last, typeof local)
+                """;
+
+        assertThat(Commands.runWithInput(input, "console", cluster.getOption()).requireSuccess())
+                .isEqualTo("4\n85 5 1 2 4 Limit 2 1 undefined\n");
+    }
+
+    @Test
     void terminalHasCompletionHistoryAndInterrupts() throws Exception {
         assumeTrue(new ProcessBuilder("sh", "-c", "command -v tmux").start().waitFor() == 0, "tmux is not installed");
         cluster.getClient().createMailbox("ovens/north").join();

@@ -69,8 +69,6 @@ public abstract class GroupExecution {
     public long failedOffset = NONE;
     /** The error of the last failed attempt if that was a long run, so that the remaining attempts take seconds. */
     public @Nullable String longRunFailure;
-    /** The proposed offset when a run was last preempted. */
-    public long preemptedOffset = NONE;
     /** The largest run count of the next task, or 0 for no limit. */
     public int runLimit;
 

@@ -6,6 +6,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
@@ -14,6 +15,7 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cost and the reach of dead letters, and the repair of groups with new code. */
 class FaultyGroupTest {
+    private static final int TIMEOUT_MS = 1000;
     private static final int LOOP_DURATION_MS = 1_000_000;
 
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(8 << 20));
@@ -172,12 +175,46 @@ class FaultyGroupTest {
 
     @ParameterizedTest
     @EnumSource(GroupSpec.ErrorPolicy.class)
-    void replacementRepairsLoopingGroupsWithoutWaitingForEachTimeout(GroupSpec.ErrorPolicy policy) {
+    void immediateReplacementRepairsLoopingGroupsWithoutWaitingForEachTimeout(GroupSpec.ErrorPolicy policy) {
+        repairLoopingGroups(policy, true, 3000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(GroupSpec.ErrorPolicy.class)
+    void replacementRepairsEachLoopingGroupAfterOneTimeout(GroupSpec.ErrorPolicy policy) {
+        repairLoopingGroups(policy, false, 100 * TIMEOUT_MS + 3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 200})
+    void slowHealthyGroupsOfLoopingCodeKeepTheirBacklog(int durationMs) {
+        startLoopingGroups(40, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.endsWith("0"));
+        scenario.scheduler.runFor(3000);
+        List<Run> runsWithNewParams = new ArrayList<>();
+        setMessageHandler("loop", run -> {
+            run.setDurationMs(run.getInvocation().mailbox().endsWith("0") ? durationMs : LOOP_DURATION_MS);
+            if (Arrays.equals(run.getInvocation().definition().params(), Values.encode("new"))) {
+                runsWithNewParams.add(run);
+            }
+        });
+        for (String name : List.of("loop/0", "loop/10")) {
+            scenario.sendMessages(scenario.openStream(name), 20);
+        }
+
+        cluster.await(scenario.operator.setParams(Selector.of("loop/*0"), "loop", _ -> Values.encode("new"), false));
+        scenario.scheduler.runFor(400_000);
+
+        assertThat(runsWithNewParams).isEmpty();
+        assertThat(scenario.history.findMailbox("loop/10").getGroup("loop").countRuns(Handler.MESSAGE))
+                .isEqualTo(25);
+    }
+
+    private void repairLoopingGroups(GroupSpec.ErrorPolicy policy, boolean immediate, long maxDurationMs) {
         List<MailboxHistory> mailboxes = startLoopingGroups(100, policy, _ -> true);
 
-        cluster.await(
-                scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
-        scenario.scheduler.runFor(3000);
+        cluster.await(scenario.operator.replaceGroup(
+                Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2"), immediate));
+        scenario.scheduler.runFor(maxDurationMs);
 
         assertThat(mailboxes)
                 .allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());
@@ -202,7 +239,7 @@ class FaultyGroupTest {
 
         cluster.await(
                 scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
-        scenario.scheduler.runFor(5000);
+        scenario.scheduler.runFor(90 * TIMEOUT_MS + 5000);
 
         assertThat(repairedNames).hasSize(90).noneMatch(name -> name.endsWith("0"));
         scenario.finishAndCheck();
@@ -216,7 +253,7 @@ class FaultyGroupTest {
 
         cluster.await(
                 scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
-        scenario.scheduler.runFor(5000);
+        scenario.scheduler.runFor(599 * TIMEOUT_MS + 5000);
 
         assertThat(mailboxes)
                 .allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());

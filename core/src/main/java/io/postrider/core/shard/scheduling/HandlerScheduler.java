@@ -42,7 +42,6 @@ public final class HandlerScheduler {
     private final OutboxDriver outboxes;
     private final Lane[] lanes = new Lane[LanePolicy.LANE_COUNT];
     private final LanePolicy lanePolicy;
-    private final ReplacementMonitor replacements;
 
     private final Prefetcher prefetcher = new Prefetcher();
     private final DeferredTask dispatch;
@@ -58,8 +57,6 @@ public final class HandlerScheduler {
         this.leadership = leadership;
         lanePolicy = new LanePolicy(leadership);
         Arrays.setAll(lanes, index -> new Lane(leadership, index, this::selectLane, this::completeBatch));
-        replacements = new ReplacementMonitor(
-                leadership, lanes, group -> leadership.propose(new Command.AdvanceReplacements(allocateRunId(group))));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);
         commitTimer = new CommitTimer(leadership, group -> requestCommit(group, group.executedOffset));
     }
@@ -108,6 +105,7 @@ public final class HandlerScheduler {
         group.discardProposedChanges();
         rollBack(group);
         timers.resetGroup(group);
+        schedule(group.mailbox);
     }
 
     /** Abandons a slow run, so that the group's new code does not wait for it or for those of other groups. */
@@ -201,7 +199,6 @@ public final class HandlerScheduler {
         }
         WorkBatch batch = lane.batch;
         lanePolicy.recordBatch(lane);
-        replacements.recordBatch(lane);
         batch.results.sort(Comparator.comparingInt(TaskResult::taskIndex));
         long nowMs = leadership.clock.getNowMs();
         int resultIndex = 0;
@@ -277,7 +274,6 @@ public final class HandlerScheduler {
             case TaskResult.Preempted _ -> {
                 LanePolicy.halveRunLimit(group, task);
                 rollBack(group);
-                group.preemptedOffset = group.proposedOffset;
                 group.laneIndex = lanePolicy.selectLaneAfterPreemption(group, lane);
             }
             case TaskResult.Evicted _ -> rollBack(group);
@@ -374,7 +370,11 @@ public final class HandlerScheduler {
         boolean isEncodingFailure = failed.completedCount() == task.runCount;
         int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
         if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
-            if (!leadership.growth.postponeFailure(group, lane.batchStartRefusalCount)) {
+            if (LanePolicy.hasTimedOut(group, lane) && awaitsReplacement(group, task.handler)) {
+                leadership.propose(new Command.AdvanceReplacements(allocateRunId(group)));
+                // Another attempt would occupy the lane for a second timeout.
+                group.proposedFailureCount = Group.MAX_ATTEMPTS;
+            } else if (!leadership.growth.postponeFailure(group, lane.batchStartRefusalCount)) {
                 proposeFailure(group, task.handler, failed, isEncodingFailure);
             }
             leadership.counters.handlerFailures++;
@@ -386,8 +386,14 @@ public final class HandlerScheduler {
             group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
         }
         lanePolicy.recordFailure(group, lane);
-        replacements.recordFailure(group, lane);
         rollBack(group);
+    }
+
+    private static boolean awaitsReplacement(Group group, Handler failedHandler) {
+        return failedHandler != Handler.REPLACE
+                && !group.getReplacements().isEmpty()
+                && (failedHandler == Handler.ATTACH
+                        || group.getReplacements().getLast().offset() > group.proposedOffset);
     }
 
     private void proposeFailure(Group group, Handler handler, TaskResult.Failed failed, boolean isCommitFailure) {

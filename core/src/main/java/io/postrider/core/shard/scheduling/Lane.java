@@ -154,13 +154,6 @@ final class Lane {
                 + delayedGroupsByCodeHash.values().stream().mapToInt(List::size).sum();
     }
 
-    /** Visits the running and the queued groups. Some may since have left this lane. */
-    void forEachGroup(Consumer<Group> visitor) {
-        taskGroups.forEach(visitor);
-        queues.forEach(queue -> queue.forEach(visitor));
-        delayedGroupsByCodeHash.values().forEach(groups -> groups.forEach(visitor));
-    }
-
     /** Submits no batch for {@code durationMs}. */
     void pause(long durationMs) {
         paused = true;

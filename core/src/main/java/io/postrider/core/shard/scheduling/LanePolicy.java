@@ -87,15 +87,22 @@ public final class LanePolicy {
         }
     }
 
+    /** Returns whether the run of {@code group} that has just failed in {@code lane} timed out or cost the lane its worker. */
+    static boolean hasTimedOut(Group group, Lane lane) {
+        return !isPreemptive(lane.index)
+                && (lane.batch.runTimeMs >= group.definition.timeoutMs()
+                        || !lane.batch.destructiveCodeHashes.isEmpty());
+    }
+
     /** With many faulty groups, the fault lane pauses after each, because it would otherwise occupy a core for hours. */
     void recordFailure(Group group, Lane lane) {
-        WorkBatch batch = lane.batch;
-        if (isPreemptive(lane.index)
-                || (batch.runTimeMs < group.definition.timeoutMs() && batch.destructiveCodeHashes.isEmpty())) {
+        if (!hasTimedOut(group, lane)) {
             return;
         }
         timeouts.addIncident(group.getRunningCodeHash());
-        if (lane.index == FAULT_LANE && isCrowded(lane)) {
+        if (lane.index == FAULT_LANE
+                && isCrowded(lane)
+                && group.getReplacements().isEmpty()) {
             lane.pause(
                     group.proposedFailureCount % Group.MAX_ATTEMPTS == 0
                             ? Math.min(MAX_FAULT_PAUSE_MS, 8L * group.definition.timeoutMs())

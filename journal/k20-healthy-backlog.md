@@ -1,0 +1,16 @@
+# A healthy backlog went to the replacement
+
+| | |
+|---|---|
+| Found by | The manual listed it. A tester (a model) showed it on real processes. |
+| Symptom | 60 mailboxes looped. 20 others with the same code handled all 400 earlier messages with the params of a later `setParams`. |
+| Cause | `ReplacementMonitor` took a preemption, with a timeout of the same code in another mailbox, for a failure. |
+| Fix | The monitor is removed. A group gives up its backlog only after a run of its own has timed out or cost its lane the worker, or after three failures. |
+| Test | `FaultyGroupTest.slowHealthyGroupsOfLoopingCodeKeepTheirBacklog` |
+| Cost | Without `immediate`, a repair takes one timeout per looping group of a shard: 10 minutes for 600 at the default, instead of 3 s. |
+
+No cheaper evidence exists: a run that would end just before its timeout looks like a loop until then. Four tests required the fast
+repair, and thus the guess. Two now require it of `immediate`, and two allow one timeout per group.
+
+The first attempt repaired only 12 of 90 groups in 95 s, because the fault lane paused for 8 s after each. It no longer pauses for a
+group that has a replacement.
