@@ -13,6 +13,19 @@ export function importProject(files) {
 export const formatScript = (statements, expression) => `${statements};
   export default defineGroup('g', { createBriefcase: () => [], onMessage(message, ctx) { ctx.briefcase.push(${expression}); } });`;
 
+/** @type {(statements: string, members: string, files?: Record<string, string>) => Promise<Group>} */
+export const compileGroup = async (statements, members, files = {}) =>
+  (await importProject({ ...files, 'main.js': `${statements}; export default defineGroup('g', { ${members} });` })).default;
+
+/** Returns a handler that stores `expression` as `briefcase.result`. @param {string} expression */
+export const formatHandler = (expression) => `onMessage(message, { briefcase: b, params }) { b.result = ${expression}; }`;
+
+/** Returns `briefcase.result` after one message. @param {TestMailbox} mailbox */
+export function readResult(mailbox) {
+  mailbox.send(0);
+  return mailbox.getBriefcase('g').result;
+}
+
 /** Returns the briefcase after two messages. @param {Group} group */
 export function runTwice(group) {
   const mailbox = createTestMailbox('m', { groups: group, timeoutMs: 60_000 });

@@ -25,6 +25,7 @@ public final class TestGroup implements AutoCloseable {
 
     private final HandlerWorker worker;
     private GroupDefinition definition;
+    private GroupDefinition previousDefinition;
     private BriefcaseChange committed;
     private boolean loaded;
     /** A worker asks once for runs to be repeated, when their code first adds a property to a long typed array. */
@@ -90,9 +91,12 @@ public final class TestGroup implements AutoCloseable {
     }
 
     public TaskResult replace(GroupDefinition replacement) {
+        previousDefinition = definition;
         definition = replacement;
         simulateMove();
-        return runEvent(Handler.REPLACE);
+        TaskResult result = runEvent(Handler.REPLACE);
+        previousDefinition = null;
+        return result;
     }
 
     /** Makes the next task start from the committed bytes. */
@@ -140,7 +144,7 @@ public final class TestGroup implements AutoCloseable {
 
     private TaskResult runBatch(WorkBatch batch) {
         if (!loaded) {
-            batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, committed));
+            batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, committed, previousDefinition));
         }
         Fixtures.runBatch(worker, batch);
         if (batch.results.isEmpty() && !batch.getTask(0).mustCommit) {

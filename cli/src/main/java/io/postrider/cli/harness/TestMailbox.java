@@ -143,7 +143,8 @@ final class TestMailbox {
         List<String> failures = new ArrayList<>();
         for (Group group : receivers) {
             WorkBatch batch = new WorkBatch();
-            batch.loads.add(new WorkBatch.Load(0, name, group.definition, group.briefcase));
+            GroupDefinition previous = handler == Handler.REPLACE ? getGroup(group.definition.name()).definition : null;
+            batch.loads.add(new WorkBatch.Load(0, name, group.definition, group.briefcase, previous));
             WorkBatch.Task task = batch.addTask();
             task.handler = handler;
             task.runCount = 1;

@@ -16,7 +16,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ships scripts' code to the handler engine. Each script in {@code definitions/} holds its own assertions. */
 class HandlerModulesTest {
     @ParameterizedTest(name = "{0}")
-    @ValueSource(strings = {"literals", "script-code", "imports", "module-state", "test-mailbox"})
+    @ValueSource(
+            strings = {
+                "literals",
+                "script-code",
+                "imports",
+                "module-state",
+                "test-mailbox",
+                "replacement",
+                "params-aliases"
+            })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
                 .requireSuccess();

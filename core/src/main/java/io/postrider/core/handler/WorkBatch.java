@@ -48,12 +48,21 @@ public final class WorkBatch {
     /** The time for which the worker ran this batch. */
     public long runTimeMs;
 
-    /** Puts a group's committed state in {@code slot}. The briefcase is null before the {@code ATTACH} task. */
+    /**
+     * Puts a group's committed state in {@code slot}. The briefcase is null before the {@code ATTACH} task.
+     *
+     * @param previousDefinition for a {@code REPLACE} task, the definition whose constants and classes the briefcase refers to
+     */
     public record Load(
             int slot,
             String mailbox,
             GroupDefinition definition,
-            @Nullable BriefcaseChange briefcase) {}
+            @Nullable BriefcaseChange briefcase,
+            @Nullable GroupDefinition previousDefinition) {
+        public Load(int slot, String mailbox, GroupDefinition definition, @Nullable BriefcaseChange briefcase) {
+            this(slot, mailbox, definition, briefcase, null);
+        }
+    }
 
     /** Consecutive messages or expirations of one group, or one run of any other handler. */
     public static final class Task {

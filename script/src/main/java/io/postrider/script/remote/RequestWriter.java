@@ -144,12 +144,22 @@ final class RequestWriter {
     }
 
     private void writeLoad(WorkBatch.Load load) {
-        Integer knownNumber = definitionNumbers.get(load.definition());
-        int definitionNumber = knownNumber != null ? knownNumber : writeDefinition(load.definition());
+        GroupDefinition previous = load.previousDefinition();
+        if (previous != null || !definitionNumbers.containsKey(load.definition())) {
+            limitDefinitions();
+        }
+        int definitionNumber = ensureDefinition(load.definition());
+        int previousNumber = previous != null && previous.code().language() == GroupCode.Language.JAVASCRIPT
+                ? ensureDefinition(previous)
+                : -1;
         commands.writeByte(Command.LOAD.ordinal());
         commands.writeVarInt(SlotTable.toWorkerSlot(load.slot()));
         commands.writeVarInt(definitionNumber);
         new ValueWriter(commands).writeString(load.mailbox());
+        commands.writeBoolean(previousNumber >= 0);
+        if (previousNumber >= 0) {
+            commands.writeVarInt(previousNumber);
+        }
         SlotTable.Entry entry = slots.addEntry(load);
         BriefcaseChange briefcase = load.briefcase();
         if (briefcase == null) {
@@ -182,8 +192,8 @@ final class RequestWriter {
     }
 
     /** The worker keeps what its slots use, so forgetting the numbers frees only what is unused. */
-    private int writeDefinition(GroupDefinition definition) {
-        if (codeNumbers.size() == MAX_CODE_COUNT || definitionBytes > MAX_DEFINITION_BYTES) {
+    private void limitDefinitions() {
+        if (codeNumbers.size() >= MAX_CODE_COUNT || definitionBytes > MAX_DEFINITION_BYTES) {
             if (codeNumbers.size() > MAX_CODE_COUNT / 16) {
                 commands.writeByte(Command.FORGET_CODE.ordinal());
                 codeNumbers.clear();
@@ -191,6 +201,14 @@ final class RequestWriter {
             commands.writeByte(Command.FORGET_DEFINITIONS.ordinal());
             definitionNumbers.clear();
             definitionBytes = 0;
+        }
+    }
+
+    /** Returns the number of {@code definition}, after writing it if the worker lacks it. */
+    private int ensureDefinition(GroupDefinition definition) {
+        Integer knownNumber = definitionNumbers.get(definition);
+        if (knownNumber != null) {
+            return knownNumber;
         }
         int codeNumber = codeNumbers.computeIfAbsent(definition.codeHash(), _ -> writeCode(definition.code()));
         byte[] params = LiveGroup.getParams(definition);

@@ -47,8 +47,12 @@ final class SharedWorker {
                 releaseSlot(slot, batch);
             }
             List<WorkBatch.Load> loads = List.copyOf(batch.loads);
-            batch.loads.replaceAll(load ->
-                    new WorkBatch.Load(mapSlot(load.slot()), load.mailbox(), load.definition(), load.briefcase()));
+            batch.loads.replaceAll(load -> new WorkBatch.Load(
+                    mapSlot(load.slot()),
+                    load.mailbox(),
+                    load.definition(),
+                    load.briefcase(),
+                    load.previousDefinition()));
             int[] taskSlots = new int[batch.getTaskCount()];
             for (int index = 0; index < taskSlots.length; index++) {
                 taskSlots[index] = batch.getTask(index).slot;

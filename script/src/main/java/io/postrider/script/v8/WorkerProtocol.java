@@ -56,7 +56,7 @@ public final class WorkerProtocol {
         FORGET_DEFINITIONS,
         /** A slot. */
         UNLOAD,
-        /** A slot, a definition number, a mailbox name and a {@link BriefcaseForm}. */
+        /** A slot, a definition number, a mailbox name, a flag and if set the previous definition's number, and a {@link BriefcaseForm}. */
         LOAD
     }
 

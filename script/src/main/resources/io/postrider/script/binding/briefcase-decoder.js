@@ -4,6 +4,7 @@ import { Attribute, Integrity, Tag } from './format.js';
 
 /** @import { Definition } from './definitions.js' */
 /** @import { PageStore } from './page-store.js' */
+/** @typedef {Pick<Definition, 'getTableOfId' | 'findPrototype' | 'convertConstant'>} IdResolver */
 
 /** @type {<T extends object>(object: T, integrity: number) => T} */
 export function applyIntegrity(object, integrity) {
@@ -14,10 +15,10 @@ export function applyIntegrity(object, integrity) {
 
 /** Restores what BriefcaseEncoder or PageEncoder wrote. */
 export class BriefcaseDecoder extends Decoder {
-  /** @param {Uint8Array} bytes @param {Definition} definition @param {PageStore | null} store */
-  constructor(bytes, definition, store) {
+  /** @param {Uint8Array} bytes @param {IdResolver} resolver @param {PageStore | null} store */
+  constructor(bytes, resolver, store) {
     super(bytes);
-    this.definition = definition;
+    this.resolver = resolver;
     this.store = store;
   }
 
@@ -52,25 +53,24 @@ export class BriefcaseDecoder extends Decoder {
 
   /** Returns undefined if the current code lacks the class. */
   readPrototype() {
-    const id = this.readString();
-    return this.definition.getTableOfId(id).objectsById.get(id);
+    return this.resolver.findPrototype(this.readString());
   }
 
-  /** Reads only the id, and returns undefined, if the constant is absent or different since the group was replaced. */
+  /** Reads only the id, and returns undefined, if the constant is absent or different. Storage format 2 kept such ids. */
   readConstant() {
     const id = this.readString();
-    const table = this.definition.getTableOfId(id);
+    const table = this.resolver.getTableOfId(id);
     const constant = table.objectsById.get(id);
     if (constant === undefined) return undefined;
     if (Object.isExtensible(constant)) {
       // A module's scratch object differs while a run uses it.
       this.skipValue();
-      return constant;
+      return this.resolver.convertConstant(constant);
     }
     const content = table.getContent(constant);
     if (!hasBytesAt(this.bytes, this.position, content)) return undefined;
     this.position += content.length;
-    return constant;
+    return this.resolver.convertConstant(constant);
   }
 
   skipValue() {

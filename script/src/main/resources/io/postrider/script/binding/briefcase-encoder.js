@@ -8,7 +8,7 @@ import { parseIndex } from './traps.js';
 /** @import { Definition } from './definitions.js' */
 
 /** A bundle marks the classes that have private fields, which no codec can read. */
-const PRIVATE_FIELDS = Symbol.for('postrider.private');
+export const PRIVATE_FIELDS = Symbol.for('postrider.private');
 
 const MAX_HIDDEN_ERROR_KEYS = 31;
 const setStack = Object.getOwnPropertyDescriptor(new Error(), 'stack')?.set;

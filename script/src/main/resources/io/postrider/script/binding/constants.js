@@ -1,5 +1,6 @@
 // Definitions and params are deeply immutable, so a handler has no state outside its briefcase. A briefcase refers to
 // their objects by id, so it holds the same objects after it is stored and loaded.
+import { hasBytesAt } from './byte-writer.js';
 import { Encoder } from './encoder.js';
 import { BINARY_TYPES, describeValue, isObject, MAX_DEPTH } from './format.js';
 import { opaqueObjects } from './intrinsics.js';
@@ -77,6 +78,13 @@ function listMembers(object, key) {
 
 /** Encodes the data of a constant, for readers without its code and for comparison with a later version of the code. */
 class ContentEncoder extends Encoder {
+  /** @param {object} object */
+  encodeContent(object) {
+    this.output.reset();
+    this.writeRoot('constant', object, new Map());
+    return this.output.bytes.slice(0, this.output.position);
+  }
+
   /** @param {any} object @param {object | null} prototype @param {number} depth */
   writeContent(object, prototype, depth) {
     if (typeof object === 'function' || object instanceof RegExp) {
@@ -94,6 +102,29 @@ class ContentEncoder extends Encoder {
 
 const contentEncoder = new ContentEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH);
 
+/** Also encodes the name of each object's class. The result is only compared. */
+class SignatureEncoder extends ContentEncoder {
+  /** @param {any} object @param {object | null} prototype @param {number} depth */
+  writeContent(object, prototype, depth) {
+    this.output.writeString(describeValue(object));
+    super.writeContent(object, prototype, depth);
+  }
+}
+
+/** @type {(first: object, second: object) => boolean} */
+export function hasEqualContent(first, second) {
+  if (first === second) return true;
+  try {
+    const [expected, actual] = [first, second].map((object) => {
+      const encoder = new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output);
+      return encoder.encodeContent(object);
+    });
+    return actual.length === expected.length && hasBytesAt(actual, 0, expected);
+  } catch {
+    return false; // A stored constant has an encoding, so an object without one differs from it.
+  }
+}
+
 /** @type {(object: any) => string} Returns a name that does not depend on the other objects of the modules. */
 function nameModuleObject(object) {
   if (typeof object === 'function') return `function ${object.name}`;
@@ -109,7 +140,10 @@ function nameModuleObject(object) {
   return `object ${hash >>> 0}`;
 }
 
-/** The ids of the objects of one definition or params value. An id is the first path that leads to its object. */
+/**
+ * The ids of the objects of one definition or params value. An id is the first path that leads to its object, which in a
+ * bundle is an index. Briefcases store ids, so the same source text must give the same ids in every release.
+ */
 export class ConstantTable {
   /** @type {Map<object, string>} */
   idsByObject = new Map();
@@ -162,9 +196,7 @@ export class ConstantTable {
   getContent(object) {
     let content = this.contents.get(object);
     if (content === undefined) {
-      contentEncoder.output.reset();
-      contentEncoder.writeRoot('constant', object, new Map());
-      content = contentEncoder.output.bytes.slice(0, contentEncoder.output.position);
+      content = contentEncoder.encodeContent(object);
       this.contents.set(object, content);
     }
     return content;

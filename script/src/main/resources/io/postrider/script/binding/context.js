@@ -24,6 +24,7 @@ argumentEncoder.limitName = 'maxOutboxBytes';
 class TaskState {
   /** @type {Slot} */
   slot = /** @type {any} */ (null);
+  runCount = 0;
   nowMs = 0.5;
   location = { node: '', machine: '', site: '' };
   /** The end of the last complete effect. A call that throws leaves bytes beyond it. */
@@ -39,8 +40,9 @@ class TaskState {
   laterTimerNames = null;
   hasChangedLaterTimer = false;
 
-  /** @param {Slot} slot */
-  beginTask(slot) {
+  /** @param {Slot} slot @param {number} runCount */
+  beginTask(slot, runCount) {
+    this.runCount = runCount;
     this.slot = slot;
     this.effectsEnd = output.position;
     this.effectBytes = 0;

@@ -2,7 +2,7 @@ import { BodyReader } from './body-reader.js';
 import { BUFFER_ACCESS } from './byte-pool.js';
 import { evaluateDeterministically } from './clock.js';
 import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
-import { callUntimed, controlWords, host, Word } from './control.js';
+import { beginStep, callUntimed, controlWords, host, limits, Phase, Word } from './control.js';
 import { Decoder } from './decoder.js';
 import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
@@ -30,6 +30,8 @@ const CONTROLLER_MEMBERS = {
 };
 
 const BUNDLE_PREFIX = '/* bundle */';
+/** Bundle.java prints this call. */
+const GUARD_CALL = /^(\(?\/\* bundle \*\/\(\(bundle,guard\)=>)(guard\(.*?\))/;
 const BUILT_IN_PREFIX = 'built-in ';
 const { STATEMENT } = Word;
 const words = controlWords;
@@ -74,6 +76,8 @@ export class Code {
   bodyReader = null;
   /** @type {Map<object, boolean> | undefined} */
   moduleObjects = undefined;
+  /** @type {{modules: any[], scopes: any[], definition: object} | null} The result of bundle-loader.js. */
+  bundle = null;
   /** @type {ConstantTable | null} */
   constants = null;
 
@@ -92,11 +96,14 @@ export class Code {
   /** @param {number} timeMs */
   evaluate(timeMs) {
     const source = this.isTraced ? callUntimed(() => host.instrumentSource(this.source)) : this.source;
-    const createObject = evaluateScript(`'use strict';(__trace)=>(${source}\n)\n//# sourceURL=${DEFINITION_FILE}`);
+    const expression = source.replace(GUARD_CALL, '$1[{...bundle,scopes:[...bundle.scopes]},$2]');
+    const createObject = evaluateScript(`'use strict';(__trace)=>(${expression}\n)\n//# sourceURL=${DEFINITION_FILE}`);
     const isBundle = this.source.startsWith(BUNDLE_PREFIX);
-    const { result: object, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
+    const { result, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
       createObject(traceStatement),
     );
+    const [bundle, object] = expression === source ? [null, result] : result;
+    this.bundle = bundle;
     this.constantsTimeMs = readsClock ? timeMs : null;
     if (!isObject(object)) throw new Refusal('the source text must be one object expression');
     for (const [name, member] of Object.entries(object)) this.checkMember(name, member);
@@ -152,6 +159,8 @@ function callHook({ sender: hook, body }, ctx) {
 /** Code with the params and options that some groups share. */
 export class Definition {
   isEvaluated = false;
+  /** @type {Set<string> | null} The mailboxes whose last run timed out with a paged briefcase. */
+  timedOutMailboxes = null;
   /** @type {any} */
   params = null;
   /** @type {ConstantTable | null} */
@@ -165,7 +174,10 @@ export class Definition {
     this.timeoutMs = timeoutMs;
   }
 
-  evaluate() {
+  ensureEvaluated() {
+    if (this.isEvaluated) return;
+    words[Word.TIMEOUT_MS] = Math.max(this.timeoutMs, limits.handlerTimeoutMs);
+    beginStep(Phase.EVALUATE);
     const { source, isController, isTraced, constantsTimeMs } = this.code;
     if (constantsTimeMs !== null && constantsTimeMs !== this.constantsTimeMs)
       this.code = new Code(source, isController, isTraced);
@@ -179,6 +191,16 @@ export class Definition {
     if (Object.isExtensible(object) && !this.code.moduleObjects?.has(object)) return undefined;
     if (builtInObjects.has(object)) return this.getTableOfId(BUILT_IN_PREFIX);
     return [this.getTableOfId('this'), this.getTableOfId('params')].find((table) => table.idsByObject.has(object));
+  }
+
+  /** @param {string} id @returns {object | undefined} */
+  findPrototype(id) {
+    return this.getTableOfId(id).objectsById.get(id);
+  }
+
+  /** @param {object} constant @returns {any} */
+  convertConstant(constant) {
+    return constant;
   }
 
   /** Most briefcases hold no constant, so a table is built at its first use. @param {string} id @returns {ConstantTable} */

@@ -9,6 +9,7 @@ import { restrictGlobals } from './intrinsics.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
+import { convertBriefcase } from './replacement.js';
 import { runEvent, runExpirations, runMessages } from './runs.js';
 import { resetEncoders, Slot } from './slot.js';
 import { collectTypeFeedback } from './type-feedback.js';
@@ -51,14 +52,21 @@ const batch = {
 };
 
 /** @param {BodyDecoder} input */
+function readSlot(input) {
+  const slot = new Slot(definitions[input.readVarInt()], input.readString());
+  if (input.readByte() !== 0) slot.previousDefinition = definitions[input.readVarInt()];
+  slot.loadBriefcase(input);
+  return slot;
+}
+
+/** @param {BodyDecoder} input */
 function applyCommand(input) {
   const command = input.readByte();
   if (command === Command.LOAD || command === Command.UNLOAD) {
     const index = input.readVarInt();
     while (slots.length <= index) slots.push(null);
     slots[index]?.closeBriefcase();
-    slots[index] = command === Command.LOAD ? new Slot(definitions[input.readVarInt()], input.readString()) : null;
-    slots[index]?.loadBriefcase(input);
+    slots[index] = command === Command.LOAD ? readSlot(input) : null;
   } else if (command === Command.DEFINITION) {
     definitions.push(
       new Definition(codes[input.readVarInt()], input.readBytes(), input.readVarInt(), input.readFloat()),
@@ -85,16 +93,17 @@ function runTask(slot, taskPosition) {
   const runCount = view.getInt32(taskPosition + 8, true);
   words[STATEMENT] = 0;
   if (batch.announcesTasks) host.announceTask();
-  if (!definition.isEvaluated) {
-    words[TIMEOUT_MS] = Math.max(definition.timeoutMs, limits.handlerTimeoutMs);
-    beginStep(Phase.EVALUATE);
-    definition.evaluate();
+  definition.ensureEvaluated();
+  if (slot.previousDefinition !== null) {
+    beginStep(RUNTIME);
+    convertBriefcase(slot, slot.previousDefinition);
+    slot.previousDefinition = null;
   }
   const { code } = definition;
   words[TIMEOUT_MS] = definition.timeoutMs;
   words[CODE_ID] = code.id;
   words[CODE_RUN_COUNT] = code.runCount;
-  task.beginTask(slot);
+  task.beginTask(slot, runCount);
   input.usesPool = code.allowsPooledBytes;
   if (runCount === 0 || (handlerIndex !== ATTACH && code.handlers[handlerIndex] === undefined)) {
     words[COMPLETED_COUNT] = runCount;
@@ -135,10 +144,11 @@ function admitResult() {
   if (refusal !== '') throw new Refusal(refusal);
 }
 
+const getCurrentSlotIndex = () => batch.input.view.getInt32(HEADER_BYTES + TASK_BYTES * words[TASK_INDEX], true);
+
 /** Empties the slot of the current task, and replaces its output by a result. @param {number} item @param {string} message @param {string} stack */
 function abortTask(item, message, stack) {
-  const taskPosition = HEADER_BYTES + TASK_BYTES * words[TASK_INDEX];
-  const slotIndex = batch.input.view.getInt32(taskPosition, true);
+  const slotIndex = getCurrentSlotIndex();
   const slot = slots[slotIndex];
   if (slot) {
     slot.closeBriefcase();
@@ -268,7 +278,8 @@ export function runBatch(byteCount) {
 export function resumeBatch(item, message) {
   beginStep(RUNTIME);
   if (words[TASK_INDEX] < batch.taskCount) {
-    abortTask(item, message, host.getTracedFrame());
+    const slot = findSlot(getCurrentSlotIndex());
+    abortTask(item === Item.FAILED && slot?.recordTimeout() ? Item.EVICTED : item, message, host.getTracedFrame());
     writeTicks();
     batch.resultsEnd = output.position;
     words[TASK_INDEX]++;

@@ -2,7 +2,7 @@ import { BriefcaseEncoder } from './briefcase-encoder.js';
 import { NativeMap } from './collections.js';
 import { convertError } from './encoder.js';
 import { Tag } from './format.js';
-import { PAGE_BYTES, PROTOTYPES_BY_TAG } from './page.js';
+import { PAGE_BYTES, PROTOTYPES_BY_TAG, ROOT_ID } from './page.js';
 
 /** @import { Chain, Page } from './page.js' */
 /** @import { PageStore } from './page-store.js' */
@@ -76,8 +76,8 @@ export class PageEncoder extends BriefcaseEncoder {
   bufferBytes = 0;
   /** @type {ArrayBufferView[]} The typed arrays that are written as if they had no named property. */
   uninspectedArrays = [];
-  /** @type {Chain[]} The objects that this pass has given pages for their depth. */
-  deepChains = [];
+  /** @type {Set<Chain>} The chains that this pass drafts if it reaches them. */
+  pendingChains = new Set();
 
   /** Fills `drafts`. The pass is repeated if it gave pages to an object, which it had already written. @param {PageStore} store */
   draftOpenChains(store) {
@@ -88,12 +88,34 @@ export class PageEncoder extends BriefcaseEncoder {
         chainCount = store.openChains.length;
         this.discardDrafts();
         this.positions = new NativeMap();
-        for (let index = 0; index < chainCount; index++) this.draftChain(store.openChains[index]);
-        // Otherwise a long list would need a pass for each part.
-        for (const chain of this.deepChains) this.draftChain(chain);
+        this.pendingChains = new Set(store.openChains);
+        const reachedIds = new Set([ROOT_ID]);
+        for (const id of reachedIds) this.draftReachedChain(id, reachedIds);
+        if (chainCount === store.openChains.length && store.hasEncodedReferrer(this.pendingChains))
+          this.followEncodedPages(reachedIds);
       }
     } catch (error) {
       throw convertError(error, (this.drafts.at(-1)?.chain.depth ?? 0) > 1 ? 'briefcase[...]' : 'briefcase');
+    }
+  }
+
+  /** @param {number} id @param {Set<number>} reachedIds Gets the ids to which the draft refers. */
+  draftReachedChain(id, reachedIds) {
+    const { chain } = this.store.getPage(id);
+    if (chain === null || !this.pendingChains.delete(chain)) return;
+    const start = this.references.length;
+    this.draftChain(chain);
+    for (let index = start; index < this.references.length; index++) reachedIds.add(this.references[index]);
+  }
+
+  /** @param {Set<number>} reachedIds */
+  followEncodedPages(reachedIds) {
+    const decodedPages = new Set(this.store.openChains.flatMap((chain) => chain.listDecodedPages()));
+    for (const id of reachedIds) {
+      this.draftReachedChain(id, reachedIds);
+      for (let page = /** @type {Page | null} */ (this.store.getPage(id)); page !== null; page = page.next) {
+        if (!decodedPages.has(page)) for (const referencedId of page.references) reachedIds.add(referencedId);
+      }
     }
   }
 
@@ -132,7 +154,7 @@ export class PageEncoder extends BriefcaseEncoder {
     this.references = [];
     this.bufferBytes = 0;
     this.uninspectedArrays = [];
-    this.deepChains = [];
+    this.pendingChains.clear();
   }
 
   /** @param {Chain} chain @param {Page[]} pages */
@@ -154,7 +176,8 @@ export class PageEncoder extends BriefcaseEncoder {
       // A single entry is decoded together with its referrer, so its depth continues.
       const chainDepth = tag === Tag.NULL ? depth : Math.min(depth, 2);
       chain = this.store.chainsByValue.get(object) ?? this.store.addObject(object, tag, chainDepth);
-      if (isDeep && !isShared) this.deepChains.push(chain);
+      // Otherwise a long list would need a pass for each part.
+      if (isDeep && !isShared) this.pendingChains.add(chain);
     }
     chain.depth = Math.min(chain.depth, depth);
     this.output.writeHeader(Tag.PAGE_REFERENCE, chain.first.id);

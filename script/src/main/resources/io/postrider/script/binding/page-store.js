@@ -5,17 +5,17 @@ import { ByteReader } from './byte-reader.js';
 import { ByteWriter, hasBytesAt } from './byte-writer.js';
 import { NativeMap } from './collections.js';
 import { Attribute, Integrity, Tag } from './format.js';
-import { BufferChain, Chain, NO_BYTES, NO_REFERENCES, Page, PROTOTYPES_BY_TAG, RootChain } from './page.js';
+import { BufferChain, Chain, NO_BYTES, NO_REFERENCES, Page, PROTOTYPES_BY_TAG, ROOT_ID, RootChain } from './page.js';
 import { PagedArray } from './paged-array.js';
 import { PagedTable } from './paged-table.js';
 
+/** @import { IdResolver } from './briefcase-decoder.js' */
 /** @import { Definition } from './definitions.js' */
 /** @import { Boundary, Draft, PageEncoder } from './page-encoder.js' */
 
 /** The briefcase is lost, but a commit of the same runs would succeed. */
 export const REPEAT_RUNS = Symbol('repeat runs');
 
-const ROOT_ID = 0;
 /** The root page stands for the tag and count of the outermost value. */
 const ROOT_HEADER_BYTES = 4;
 const NEXT_ID_POSITION = 1;
@@ -33,6 +33,8 @@ export class PageStore {
   /** @type {Set<Page>} The pages that the next commit changes or deletes. */
   changedPages = new Set();
   isCommitted = false;
+  /** Whether all pages are decoded before a run, and objects and arrays are ordinary ones. */
+  isEager = false;
   nextId = ROOT_ID;
   byteCount = 0;
   /** About the size of the briefcase as one value, which maxBriefcaseBytes limits. */
@@ -43,6 +45,8 @@ export class PageStore {
   /** @param {Definition} definition */
   constructor(definition) {
     this.definition = definition;
+    /** @type {IdResolver} */
+    this.resolver = definition;
   }
 
   /** Reads a count, and an id and bytes for each page. @param {ByteReader} input */
@@ -93,20 +97,25 @@ export class PageStore {
     return page;
   }
 
-  openRoot() {
-    return this.openObject(ROOT_ID);
+  /** @param {boolean} isEager */
+  openRoot(isEager) {
+    this.isEager = isEager;
+    const root = this.openObject(ROOT_ID);
+    // The iteration includes the chains that it opens.
+    if (isEager) for (const chain of this.openChains) chain.decodeAllPages();
+    return root;
   }
 
   /** Returns the object whose first page has `id`. @param {number} id */
   openObject(id) {
     const page = this.getPage(id);
-    page.chain ??= this.readChainHeader(page);
+    page.chain ??= this.readChainHeader(page, this.resolver);
     return page.chain.getValue();
   }
 
-  /** @param {Page} first */
-  readChainHeader(first) {
-    const decoder = new BriefcaseDecoder(first.bytes, this.definition, this);
+  /** @param {Page} first @param {IdResolver} resolver */
+  readChainHeader(first, resolver) {
+    const decoder = new BriefcaseDecoder(first.bytes, resolver, this);
     decoder.position = NEXT_ID_POSITION + 4;
     for (let count = decoder.readVarInt() + 2; count > 0; count--) decoder.readVarInt();
     const chain = this.createChain(first, decoder.readByte(), decoder.readVarInt());
@@ -154,6 +163,8 @@ export class PageStore {
     const root = this.pages.get(ROOT_ID)?.chain ?? this.addObject(null, Tag.NULL, 0);
     root.value = briefcase;
     encoder.draftOpenChains(this);
+    // These chains are unreachable, and keep their committed pages until those are released.
+    for (const chain of encoder.pendingChains) for (const page of chain.listPages()) this.relinkedPages.delete(page);
     /** @type {number[]} */
     const releasedIds = [];
     for (const draft of encoder.drafts) this.storeDraft(encoder, draft, releasedIds);
@@ -264,6 +275,20 @@ export class PageStore {
     if (!this.pages.has(page.id)) return;
     new DataView(page.bytes.buffer).setInt32(NEXT_ID_POSITION, page.next?.id ?? ROOT_ID, true);
     this.changedPages.add(page);
+  }
+
+  /** Returns whether a page that no run has decoded refers to one of `chains`. @param {Set<Chain>} chains */
+  hasEncodedReferrer(chains) {
+    if (chains.size === 0) return false;
+    let referenceCount = 0;
+    for (const chain of chains) referenceCount += chain.first.referenceCount;
+    for (const chain of this.openChains) {
+      for (const page of chain.listDecodedPages()) {
+        for (const id of page.references)
+          if (chains.has(/** @type {Chain} */ (this.getPage(id).chain))) referenceCount--;
+      }
+    }
+    return referenceCount > 0;
   }
 
   /** Deletes each object that loses its last referrer. @param {number[]} ids */

@@ -6,6 +6,7 @@ import { Integrity, Tag } from './format.js';
 /** @import { Draft, PageEncoder } from './page-encoder.js' */
 /** @import { PageStore } from './page-store.js' */
 
+export const ROOT_ID = 0;
 export const NO_BYTES = new Uint8Array(0);
 /** @type {readonly number[]} */
 export const NO_REFERENCES = [];
@@ -95,7 +96,7 @@ export class Chain {
 
   /** @param {Page} page */
   createDecoder(page) {
-    const decoder = new BriefcaseDecoder(page.bytes, this.store.definition, this.store);
+    const decoder = new BriefcaseDecoder(page.bytes, this.store.resolver, this.store);
     decoder.position = page.entriesPosition;
     return decoder;
   }
@@ -105,6 +106,19 @@ export class Chain {
     for (let page = /** @type {Page | null} */ (this.first); page !== null; page = page.next) pages.push(page);
     return pages;
   }
+
+  /** Returns the pages whose entries runs may have changed. */
+  listDecodedPages() {
+    return this.listPages();
+  }
+
+  /** Makes the next commit encode `page` again. @param {Page} page */
+  invalidatePage(page) {
+    this.getValue();
+  }
+
+  /** Completes a value that was created while `store.isEager`. */
+  decodeAllPages() {}
 
   /** Encodes all that may have changed. @param {PageEncoder} encoder */
   draftPages(encoder) {
@@ -199,6 +213,11 @@ export class BufferChain extends Chain {
     return this.buffer;
   }
 
+  invalidatePage() {
+    this.getValue();
+    this.buffer = null;
+  }
+
   joinBlocks() {
     const blocks = this.listPages().map((page) => page.bytes.subarray(page.entriesPosition));
     const bytes = new Uint8Array(blocks.reduce((sum, block) => sum + block.length, 0));
@@ -253,6 +272,26 @@ export class LazyChain extends Chain {
     }
     return page.content;
   }
+
+  listDecodedPages() {
+    return this.materialized === null ? this.loadedPages : this.listPages();
+  }
+
+  /** @param {Page} page */
+  invalidatePage(page) {
+    this.getValue();
+    this.loadPage(page);
+  }
+
+  decodeAllPages() {
+    for (const page of this.listPages()) this.loadPage(page);
+    if (this.materialized === null) return;
+    this.copyEntries(this.materialized);
+    this.store.restoreAttributes(this, this.materialized);
+  }
+
+  /** @param {any} target */
+  copyEntries(target) {}
 
   /** Returns the page to which new entries are appended. */
   getAppendPage() {

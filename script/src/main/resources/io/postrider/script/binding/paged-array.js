@@ -37,6 +37,10 @@ export class PagedArray extends LazyChain {
   createValue() {
     if (this.pages.length === 0) this.indexPages();
     this.readCount = 0;
+    if (this.store.isEager) {
+      this.materialized = [];
+      return this.materialized;
+    }
     // Through a page reference, decoding the elements could lead back to this array.
     if (this.remainingOrdinaryCount > 0 && this.pages.every((page) => page.references.length === 0)) {
       this.remainingOrdinaryCount--;

@@ -24,8 +24,14 @@ export class PagedTable extends LazyChain {
       if (this.first === this.last) this.buildIndex();
       else callUntimed(() => this.buildIndex());
     }
-    if (!this.isCollection()) return new NativeProxy(Object.create(this.prototype), new ObjectTraps(this));
-    return this.store.restoreAttributes(this, attachTable(this.tag === Tag.MAP ? new Map() : new Set(), this));
+    if (this.isCollection())
+      return this.store.restoreAttributes(this, attachTable(this.tag === Tag.MAP ? new Map() : new Set(), this));
+    if (this.store.isEager) {
+      this.materialized = {};
+      return this.materialized;
+    }
+    // Such a target is a hash table. V8 freezes a proxy key by key, which can take seconds with any other layout.
+    return new NativeProxy(Object.setPrototypeOf(Object.create(null), this.prototype), new ObjectTraps(this));
   }
 
   isCollection() {

@@ -36,13 +36,21 @@ function readLong(view, position) {
   return high === 0 && low >= 0 ? low : high * 2 ** 32 + (low >>> 0);
 }
 
+function checkBriefcase() {
+  beginStep(Phase.COMMIT);
+  try {
+    task.slot.checkBriefcase();
+  } catch (error) {
+    // A limit fails the task's commit and not the run, so that the shard skips no message for it.
+    if (error instanceof RangeError) words[COMPLETED_COUNT] = task.runCount;
+    throw error;
+  }
+}
+
 /** Counts a completed run, and returns whether the task may start another. @param {number} endTick */
 function endRun(endTick) {
   checkIntrinsics();
-  if (task.slot.definition.code.mayCreateUnstorableValue) {
-    beginStep(Phase.COMMIT);
-    task.slot.checkBriefcase();
-  }
+  if (task.slot.definition.code.mayCreateUnstorableValue) checkBriefcase();
   words[COMPLETED_COUNT]++;
   task.runStartEffectBytes = task.effectBytes;
   return words[TICK_COUNT] < endTick && task.effectBytes < MAX_TASK_EFFECT_BYTES;

@@ -7,6 +7,7 @@ import { MAX_INLINE_BYTES, MAX_INLINE_DEPTH, PageEncoder } from './page-encoder.
 import { PageStore } from './page-store.js';
 import { BriefcaseForm, output } from './protocol.js';
 
+/** @import { IdResolver } from './briefcase-decoder.js' */
 /** @import { Decoder } from './decoder.js' */
 /** @import { Definition } from './definitions.js' */
 /** @import { FieldLoader } from './field-prefetch.js' */
@@ -50,11 +51,16 @@ export class Slot {
   encoded = null;
   /** @type {PageStore | null} */
   store = null;
+  /** @type {Definition | null} The definition that stored the briefcase, until its ids are converted. */
+  previousDefinition = null;
+  /** Whether runs get ordinary objects instead of the much slower proxies of a paged briefcase. */
+  decodesEagerly = false;
 
   /** @param {Definition} definition @param {string} mailbox */
   constructor(definition, mailbox) {
     this.definition = definition;
     this.mailbox = mailbox;
+    this.decodesEagerly = definition.timedOutMailboxes?.delete(mailbox) ?? false;
   }
 
   /** @param {Decoder} input */
@@ -67,14 +73,22 @@ export class Slot {
     }
   }
 
-  openBriefcase() {
+  /** @param {IdResolver} resolver */
+  openBriefcase(resolver = this.definition) {
     const { encoded, store } = this;
-    if (store !== null) this.briefcase = store.openRoot();
+    if (store !== null) this.briefcase = store.openRoot(this.decodesEagerly);
     else
-      this.briefcase =
-        encoded === null ? {} : new BriefcaseDecoder(encoded, this.definition, null).decode(0, encoded.length);
+      this.briefcase = encoded === null ? {} : new BriefcaseDecoder(encoded, resolver, null).decode(0, encoded.length);
     this.encoded = null;
     this.isOpen = true;
+  }
+
+  /** Returns whether paging may have caused the timeout, so that the runs must be repeated. */
+  recordTimeout() {
+    if (this.store === null || !this.isOpen) return false;
+    this.definition.timedOutMailboxes ??= new Set();
+    this.definition.timedOutMailboxes.add(this.mailbox);
+    return !this.decodesEagerly;
   }
 
   /** Writes the change since the previous commit. */

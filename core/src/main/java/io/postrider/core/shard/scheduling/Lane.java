@@ -133,7 +133,9 @@ final class Lane {
     int loadSlot(Group group, GroupDefinition definition) {
         loadedBytes += group.briefcase == null ? 0 : group.briefcase.getByteCount();
         int slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
-        batch.loads.add(new WorkBatch.Load(slot, group.mailbox.name, definition, group.readProposedBriefcase()));
+        GroupDefinition previous = definition.equals(group.definition) ? null : group.definition;
+        batch.loads.add(
+                new WorkBatch.Load(slot, group.mailbox.name, definition, group.readProposedBriefcase(), previous));
         return slot;
     }
 

@@ -1,0 +1,16 @@
+# A replacement gave stored instances another class
+
+Found by a tester (a model). After `replaceGroup` with one more top-level class, a stored `UpperLimit` was a `LowerLimit`, and a stored constant was a copy.
+
+**Cause.** A briefcase names a class or constant by an id, which in a bundle is the object's index. The replacement looked the old index up in its own table.
+
+**Fix.** The worker now gets the previous definition with a replacement, resolves the stored ids with it, finds each object's counterpart by variable
+name and path, and rewrites the pages whose ids would change their meaning. A class must also keep its name. If the new code lacks a stored class or
+function and has no `migrateBriefcase`, the replacement fails and names it.
+
+Stable ids were considered and not built: briefcases of format 2 hold indexes, which only the old code can resolve, so they needed this conversion anyway.
+The stored format is unchanged. An instance that 0.5.0 has already given another class cannot be recognized.
+
+**Cost.** A replacement scans the encoded briefcase, evaluates the old code if it finds an id, and replicates the rewritten pages. Not measured.
+
+**Test.** `definitions/replacement.js` in `HandlerModulesTest`, and `definitions/differential.js` in `ClusterModulesTest`.
