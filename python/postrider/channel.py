@@ -9,6 +9,7 @@ from typing import Any
 from .errors import PostriderError
 
 BATCH_BYTES = 1 << 20
+CONTENT_ERROR_CODES = ("LIMIT_EXCEEDED", "INVALID_ARGUMENT")
 _MIN_BATCH_BYTES = 32 << 10
 _BATCH_SECONDS = 0.5
 _ITEM_OVERHEAD_BYTES = 256
@@ -97,18 +98,22 @@ class Channel:
     def has_failed(self) -> bool:
         return self.error is not None and not self.error.retryable
 
+    def describe_failure(self) -> PostriderError | None:
+        if not (self.error and self.has_failed()):
+            return None
+        suffix = f"; {len(self.bodies)} buffered messages were discarded" if self.bodies else ""
+        return PostriderError(self.error.code, self.error.message + suffix, False, self.error.outcome)
+
     def apply_result(self, sent_bodies: list[str], result: dict[str, Any] | PostriderError) -> None:
         """Records the result of sending `sent_bodies`, or of opening the channel if there are none."""
         if isinstance(result, PostriderError):
             self._apply_error(len(sent_bodies), result)
             return
-        if self.last_sequence + result.get("ignoredCount", 0) > max(self.last_sequence, self._in_doubt_sequence):
-            message = "another client has used this sender's sequence numbers"
-            self._apply_error(len(sent_bodies), PostriderError("SENDER_FENCED", message, outcome="unknown"))
-            return
-        self.handle = self.handle or result["channel"]
-        self.id = self.id or result["channelId"]
-        self.last_sequence = self.last_sequence + len(sent_bodies) if sent_bodies else result["lastSequence"]
+        if sent_bodies:
+            self.last_sequence += len(sent_bodies)
+        else:
+            self.handle, self.id, self.last_sequence = result["channel"], result["channelId"], result["lastSequence"]
+            self._in_doubt_sequence = 0
         del self.bodies[: len(sent_bodies)]
         self.buffered_bytes -= sum(map(len, sent_bodies))
         self.acknowledged_count += len(sent_bodies)
@@ -120,7 +125,7 @@ class Channel:
     def _apply_error(self, sent_count: int, error: PostriderError) -> None:
         if error.outcome == "unknown":
             self._in_doubt_sequence = max(self._in_doubt_sequence, self.last_sequence + sent_count)
-        if sent_count > 1 and error.code in ("LIMIT_EXCEEDED", "INVALID_ARGUMENT"):
+        if sent_count > 1 and error.code in CONTENT_ERROR_CODES:
             # One invalid body fails the whole run. Bisection saves the messages before it.
             self.max_run_length = sent_count // 2
             return

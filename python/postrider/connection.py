@@ -3,13 +3,14 @@
 import copy
 import http.client
 import json
+import os
 import random
 import ssl
 import threading
 import time
 import weakref
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Generator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
@@ -45,7 +46,8 @@ class ConnectionPool:
         self._discovers_nodes = discover_nodes
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._tls_context = ssl.create_default_context(cadata=certificate)
-        self._lock = threading.Lock()
+        self._locks_by_process: dict[int, threading.Lock] = {}
+        self._process_id = os.getpid()
         self._url_index = 0
         self._fast_url_index = -1
         self._upload_rate = 0.0
@@ -132,15 +134,20 @@ class ConnectionPool:
             raise error
         return result
 
-    def call_with_retry(self, method: str, path: str, query: Mapping[str, Any]) -> Any:
+    def call_with_retry(self, method: str, path: str, query: Mapping[str, Any], is_deduplicated: bool = False) -> Any:
         """Repeats the call after retryable errors for up to `timeout_seconds`."""
+        request_id: dict[str, Any] = (
+            {"sessionId": os.urandom(16).hex(), "requestSequence": 1} if is_deduplicated else {}
+        )
         deadline = time.monotonic() + self.timeout_seconds
         failure_count = 0
         in_doubt = False
         while True:
             try:
-                return self.call_once(method, path, query)
+                return self.call_once(method, path, {**query, **request_id})
             except PostriderError as error:
+                if is_deduplicated and error.outcome == "notApplied":
+                    request_id["requestSequence"] += 1  # The mailbox would repeat its refusal.
                 in_doubt = in_doubt or error.outcome == "unknown"
                 if not error.retryable or time.monotonic() > deadline:
                     error.outcome = "unknown" if in_doubt else error.outcome
@@ -169,11 +176,24 @@ class ConnectionPool:
 
     def switch_node(self) -> None:
         """Closes the idle connections, and sends later calls to the next node."""
-        with self._lock:
+        with self._lock_connections():
             self._url_index += 1
             self._nodes.select_next()
-            while self._idle_connections:
-                self._idle_connections.pop().close()
+            self._close_idle_connections()
+
+    @contextmanager
+    def _lock_connections(self) -> Generator[None, None, None]:
+        """A forked process shares the sockets of its parent, and inherits locks that no thread will release."""
+        process_id = os.getpid()
+        with self._locks_by_process.setdefault(process_id, threading.Lock()):
+            if process_id != self._process_id:
+                self._close_idle_connections()
+                self._process_id = process_id
+            yield
+
+    def _close_idle_connections(self) -> None:
+        while self._idle_connections:
+            self._idle_connections.pop().close()
 
     def _record_upload(self, byte_count: int, start_time: float) -> None:
         if byte_count >= _MIN_SAMPLE_BYTES:
@@ -190,7 +210,7 @@ class ConnectionPool:
         return PostriderError("UNAUTHORIZED", message, retryable=not is_final)
 
     def _acquire_connection(self) -> tuple[int, str, http.client.HTTPConnection]:
-        with self._lock:
+        with self._lock_connections():
             url = urlsplit(self._nodes.url)
             if self._idle_connections:
                 connection = self._idle_connections.pop()
@@ -203,7 +223,7 @@ class ConnectionPool:
             return self._url_index, self._nodes.url, connection
 
     def _release_connection(self, url_index: int, connection: http.client.HTTPConnection, failed: bool) -> None:
-        with self._lock:
+        with self._lock_connections():
             is_current = url_index == self._url_index
             if is_current and not failed:
                 self._idle_connections.append(connection)

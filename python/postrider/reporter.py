@@ -18,23 +18,35 @@ _MAX_RETRY_SECONDS = 0.25
 class SequenceReporter:
     """Polls for queries on a connection of its own, which no stalled send can block."""
 
-    def __init__(self, pool: ConnectionPool, client_id: str, get_sequences: Callable[[list[str]], list[int]]) -> None:
-        self.client_id = client_id
+    def __init__(self, pool: ConnectionPool, get_sequences: Callable[[list[str]], list[int]]) -> None:
+        self.client_id = ""
+        self._pool = pool.create_copy(_SILENCE_SECONDS)
+        self._query: dict[str, Any] = {}
+        self._get_sequences = get_sequences
+        self._started = threading.Event()
+        self._closed = threading.Event()
+        # The first channel may open during the flush at exit, when some interpreters start no thread.
+        threading.Thread(target=self._answer_queries, name="postrider-reporter", daemon=True).start()
+
+    def start_polling(self, pool: ConnectionPool, client_id: str) -> None:
+        """Starts at the node of `pool`."""
         self._pool = pool.create_copy(_SILENCE_SECONDS)
         self._query = {"clientId": client_id, "timeoutMs": _POLL_TIMEOUT_MS}
-        self._get_sequences = get_sequences
-        self._closed = threading.Event()
-        threading.Thread(target=self._answer_queries, name="postrider-reporter", daemon=True).start()
+        self.client_id = client_id
+        self._started.set()
 
     def close(self) -> None:
         """If the request fails, timers wait until the sender has timed out."""
         if not self._closed.is_set():
             self._closed.set()
-            with suppress(PostriderError):
-                self._pool.call_once("DELETE", "/v1/clients", self._query)
+            self._started.set()
+            if self.client_id:
+                with suppress(PostriderError):
+                    self._pool.call_once("DELETE", "/v1/clients", self._query)
             self._pool.close()
 
     def _answer_queries(self) -> None:
+        self._started.wait()
         answers: list[dict[str, Any]] = []
         failure_count = 0
         while not self._closed.is_set():

@@ -2,12 +2,14 @@
 
 import json
 import math
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable
-from typing import Any
+from contextlib import suppress
+from typing import Any, NamedTuple, NoReturn
 
-from .channel import BATCH_BYTES, OPEN_SEQUENCE, Channel, Runs, SendQueue
+from .channel import BATCH_BYTES, CONTENT_ERROR_CODES, OPEN_SEQUENCE, Channel, Runs, SendQueue
 from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
 from .reporter import SequenceReporter
@@ -16,6 +18,13 @@ from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
 _MIN_STALL_SECONDS = 0.1
+_CLOSE_BATCH_SIZE = 1000
+_CLOSE_ATTEMPT_COUNT = 3
+
+
+class _Opening(NamedTuple):
+    handle: str
+    channel_id: str
 
 
 class Sender:
@@ -34,8 +43,13 @@ class Sender:
         self._progress = threading.Condition(self._lock)
         self._channels: dict[str, Channel] = {}
         self._channels_by_id: dict[str, Channel] = {}
-        self._reporter: SequenceReporter | None = None
+        # The latest result of POST /v1/channels for each mailbox. It outlasts a failed channel.
+        self._openings: dict[str, _Opening] = {}
+        self._needs_close: bool = result["needsClose"]
+        self._process_id = os.getpid()
+        self._reporter = SequenceReporter(pool, self._get_sent_sequences)
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
+        self._is_closing = False
         self._is_closed = False
         self._stall_time = -math.inf
         self._blocked_seconds = 0.0
@@ -53,17 +67,19 @@ class Sender:
 
     def flush(self) -> None:
         """Waits until all earlier messages are saved. Raises the first error after waiting for every mailbox."""
-        errors: list[PostriderError] = []
+        self._check_process()
         with self._lock:
             counts = {channel: channel.acknowledged_count + len(channel.bodies) for channel in self._channels.values()}
+            errors: dict[Channel, PostriderError] = {}
             start_time = time.monotonic()
             for channel, count in counts.items():
-                try:
-                    self._wait_until(channel, lambda: channel.acknowledged_count >= count, start_time)
-                except PostriderError as error:
-                    errors.append(error)
-        if errors:
-            raise _combine_errors(errors)
+                if error := self._wait_until(channel, lambda: channel.acknowledged_count >= count, start_time):
+                    errors[channel] = error
+            if errors:
+                self._report_error(
+                    _combine_errors(list(errors.values())),
+                    [channel for channel, error in errors.items() if not error.retryable],
+                )
 
     def get_last_sequence(self, mailbox: str) -> int:
         """Returns the last sequence that `mailbox` has confirmed for this sender name, over all its instances."""
@@ -73,24 +89,33 @@ class Sender:
         """Like `get_last_sequence`, with thousands of mailboxes per request."""
         if isinstance(mailboxes, str):
             raise TypeError(f"mailboxes is the str {mailboxes!r}; expected an iterable of names")
+        self._check_process()
         with self._lock:
             channels = [self._get_channel(mailbox) for mailbox in mailboxes]
             for channel in channels:
-                self._wait_until(channel, lambda: channel.handle is not None, time.monotonic())
+                if not channel.bodies:
+                    # The mailbox may have been created again. With buffered messages, the channel then fails.
+                    self._schedule_channel(channel)
+                    channel.handle = None
+            for channel in channels:
+                self._wait_or_raise(channel, lambda: channel.handle is not None)
             return {channel.mailbox: channel.last_sequence for channel in channels}
 
     def close(self) -> None:
         """Flushes and stops the threads. It also runs when the interpreter exits."""
-        unregister_close(self.close)
+        if os.getpid() != self._process_id:
+            return  # The buffered messages are those of the parent process, which sends them.
+        with self._lock:
+            self._is_closing = True
+        # After any other exception, such as KeyboardInterrupt, a later close or the exit finishes the flush.
         try:
             self.flush()
-        finally:
-            with self._lock:
-                self._is_closed = True
-                for queue in self._queues:
-                    queue.ready.notify()
-            if self._reporter:
-                self._reporter.close()
+        except PostriderError as error:
+            try:
+                self._release_resources()
+            finally:
+                raise error
+        self._release_resources()
 
     def __enter__(self) -> "Sender":
         return self
@@ -103,54 +128,95 @@ class Sender:
         if len(text) > self._max_body_bytes:
             message = f"body has {len(text)} bytes of JSON; the limit is {self._max_body_bytes}"
             raise PostriderError("LIMIT_EXCEEDED", message)
+        self._check_process()
         with self._lock:
             channel = self._get_channel(mailbox)
             if channel.buffered_bytes >= _MAX_BUFFER_BYTES:
                 if not block:
                     return False
-                self._wait_until(channel, lambda: channel.buffered_bytes < _MAX_BUFFER_BYTES, time.monotonic())
+                self._wait_or_raise(
+                    channel, lambda: channel.buffered_bytes < _MAX_BUFFER_BYTES and not channel.has_failed()
+                )
+                self._check_open()
+            self._schedule_channel(channel)
             channel.add_body(text, self._stall_time, self._blocked_seconds)
-            if not channel.is_scheduled:
-                self._schedule_channel(channel)
         return True
 
-    def _get_channel(self, mailbox: str) -> Channel:
-        if self._is_closed:
+    def _check_process(self) -> None:
+        if os.getpid() != self._process_id:
+            message = f"the sender belongs to process {self._process_id}; open another sender after a fork"
+            raise PostriderError("INVALID_ARGUMENT", message)
+
+    def _check_open(self) -> None:
+        if self._is_closing:
             raise PostriderError("INVALID_ARGUMENT", "the sender is closed")
+
+    def _release_resources(self) -> None:
+        unregister_close(self.close)
+        with self._lock:
+            handles = [opening.handle for opening in self._openings.values()] if self._needs_close else []
+            self._needs_close = False
+            self._is_closed = True
+            for queue in self._queues:
+                queue.ready.notify()
+        self._reporter.close()
+        for index in range(0, len(handles), _CLOSE_BATCH_SIZE):
+            if not self._try_close_channels(handles[index : index + _CLOSE_BATCH_SIZE]):
+                break  # The remaining channels expire when idle.
+
+    def _try_close_channels(self, handles: list[str]) -> bool:
+        for _ in range(_CLOSE_ATTEMPT_COUNT):
+            with suppress(PostriderError):
+                body = json.dumps([{"channel": handle} for handle in handles])
+                results = self._pool.call_once("DELETE", "/v1/channels", {}, body)
+                if not any("error" in result and result["error"]["retryable"] for result in results):
+                    return True
+        return False
+
+    def _get_channel(self, mailbox: str) -> Channel:
+        self._check_open()
         channel = self._channels.get(mailbox)
         if channel is None or (not channel.bodies and channel.has_failed()):
             if not isinstance(mailbox, str):  # pyright: ignore[reportUnnecessaryIsInstance]
                 raise TypeError(f"mailbox is {mailbox!r}; expected a str")
             channel = self._channels[mailbox] = Channel(mailbox)
-            self._schedule_channel(channel)
-        elif channel.error:
-            self._report_failure(channel)
+        elif channel.error and (error := channel.describe_failure()):
+            self._report_error(error, [channel])
         return channel
 
-    def _report_failure(self, channel: Channel) -> None:
-        """Raises the error of a failed channel. Only after that does a send to its mailbox open a new one."""
-        if channel.error and channel.has_failed():
+    def _report_error(self, error: PostriderError, failed_channels: list[Channel]) -> NoReturn:
+        """Only after the error of a failed channel is raised does a send to its mailbox open a new one."""
+        for channel in failed_channels:
             if self._channels.get(channel.mailbox) is channel:
                 del self._channels[channel.mailbox]
-            suffix = f"; {len(channel.bodies)} buffered messages were discarded" if channel.bodies else ""
-            raise PostriderError(channel.error.code, channel.error.message + suffix, False, channel.error.outcome)
+        raise error
 
     def _schedule_channel(self, channel: Channel) -> None:
-        channel.is_scheduled = True
-        queue = self._queues[1 if channel.failure_count else 0]
-        queue.channels.append(channel)
-        queue.ready.notify()
+        if not channel.is_scheduled:
+            queue = self._queues[1 if channel.failure_count else 0]
+            queue.ready.notify()
+            channel.is_scheduled = True
+            queue.channels.append(channel)
 
-    def _wait_until(self, channel: Channel, predicate: Callable[[], bool], start_time: float) -> None:
+    def _wait_or_raise(self, channel: Channel, predicate: Callable[[], bool]) -> None:
+        if error := self._wait_until(channel, predicate, time.monotonic()):
+            self._report_error(error, [] if error.retryable else [channel])
+
+    def _wait_until(self, channel: Channel, predicate: Callable[[], bool], start_time: float) -> PostriderError | None:
+        """Returns the failure of `channel` or a timeout, if either precedes `predicate`."""
         while not predicate():
-            self._report_failure(channel)
+            if error := channel.describe_failure():
+                return error
+            if self._is_closed:
+                message = f"the sender was closed with {len(channel.bodies)} buffered messages for {channel.mailbox!r}"
+                return PostriderError("CANCELLED", message, outcome="unknown")
             timeout_seconds = self._pool.timeout_seconds
             remaining_seconds = max(start_time, channel.progress_time) + timeout_seconds - time.monotonic()
             if remaining_seconds <= 0:
                 message = (
                     f"no progress for mailbox {channel.mailbox!r} in {timeout_seconds} s; last error: {channel.error}"
                 )
-                raise PostriderError("TIMEOUT", message, retryable=True, outcome="unknown")
+                return PostriderError("TIMEOUT", message, retryable=True, outcome="unknown")
             wait_time = time.monotonic()
             self._progress.wait(min(remaining_seconds, _MIN_STALL_SECONDS))
             # A late wake-up follows a pause of this process, which is a silence.
@@ -160,6 +226,7 @@ class Sender:
                 if not channel.is_deferred():
                     self._blocked_seconds += now - max(self._stall_time, wait_time)
                 self._stall_time = now
+        return None
 
     def _run_queue(self, queue: SendQueue) -> None:
         pool = self._pool
@@ -193,11 +260,15 @@ class Sender:
 
     def _open_channels(self, pool: ConnectionPool, runs: Runs) -> Any:
         items = [self._identity | {"mailbox": channel.mailbox} for channel in runs]
-        query = {"clientId": self._reporter.client_id} if self._reporter else {}
+        for channel, item in zip(runs, items):
+            opening = self._openings.get(channel.mailbox)
+            if opening and opening.channel_id != channel.id:
+                # A node may still hold a request of the failed predecessor, which must not take the new sequences.
+                item["replacedChannelId"] = opening.channel_id
+        query = {"clientId": self._reporter.client_id} if self._reporter.client_id else {}
         return pool.call_once("POST", "/v1/channels", query, json.dumps(items))
 
     def _send_runs(self, pool: ConnectionPool, runs: Runs) -> Any:
-        assert self._reporter
         request_time = time.monotonic()
         query = pool.estimate_node_time(request_time) | {"clientId": self._reporter.client_id}
         body = f"[{','.join(channel.format_item(bodies, request_time) for channel, bodies in runs.items())}]"
@@ -222,6 +293,12 @@ class Sender:
             if any(isinstance(result, PostriderError) and result.code == "TIMEOUT" for result in results):
                 pool.switch_node()  # This node may be partitioned from the mailbox.
         except PostriderError as error:
+            if len(runs) > 1 and error.code in CONTENT_ERROR_CODES:
+                # One item can fail the parsing of the whole request.
+                items = list(runs.items())
+                self._post_items(pool, dict(items[: len(items) // 2]), post)
+                self._post_items(pool, dict(items[len(items) // 2 :]), post)
+                return
             results = [error] * len(runs)
         with self._lock:
             for (channel, bodies), result in zip(runs.items(), results):
@@ -229,13 +306,19 @@ class Sender:
                 if channel.has_failed() and channel.id:
                     self._channels_by_id[channel.id] = Channel(channel.mailbox)  # It reports no message.
                 elif not bodies and not isinstance(result, PostriderError) and not self._is_closed:
-                    self._channels_by_id[channel.id] = channel
-                    if not self._reporter:
-                        self._reporter = SequenceReporter(pool, result["clientId"], self._get_sent_sequences)
+                    self._record_opening(pool, channel, result)
             # A producer holds the interpreter lock while it encodes. If a full request is ready, it is written before
             # the producer wakes, so that encoding overlaps with the node's work.
             if any(channel.error or channel.buffered_bytes < BATCH_BYTES for channel in runs):
                 self._progress.notify_all()
+
+    def _record_opening(self, pool: ConnectionPool, channel: Channel, result: dict[str, Any]) -> None:
+        if previous := self._openings.get(channel.mailbox):
+            self._channels_by_id.pop(previous.channel_id, None)
+        self._openings[channel.mailbox] = _Opening(result["channel"], channel.id)
+        self._channels_by_id[channel.id] = channel
+        if not self._reporter.client_id:
+            self._reporter.start_polling(pool, result["clientId"])
 
     def _notify_waiters(self) -> None:
         with self._lock:

@@ -1,11 +1,14 @@
 """A durable cursor on a mailbox."""
 
+import os
+import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 from .connection import ATTEMPT_TIMEOUT_MS, ConnectionPool
+from .errors import PostriderError
 from .values import decode_value
 
 _MAX_WAIT_MS = 5000
@@ -25,32 +28,54 @@ class Message:
     body: Any
 
 
+class _Prefetch:
+    """Fetches one page in the background. After any failure, the caller fetches it again."""
+
+    def __init__(self, pool: ConnectionPool, key: dict[str, Any], from_offset: int) -> None:
+        self._from_offset = from_offset
+        self._process_id = os.getpid()
+        self._page: Any = None
+        self._finished = threading.Event()
+        threading.Thread(target=self._fetch_page, args=(pool, key), name="postrider-prefetch", daemon=True).start()
+
+    def wait_for_page(self, from_offset: int) -> Any:
+        """Returns None unless this process has fetched messages from `from_offset`."""
+        if (from_offset, os.getpid()) != (self._from_offset, self._process_id):
+            return None
+        self._finished.wait()
+        return self._page if self._page and self._page["messages"] else None
+
+    def _fetch_page(self, pool: ConnectionPool, key: dict[str, Any]) -> None:
+        try:
+            with suppress(PostriderError):
+                self._page = pool.call_once("GET", _MESSAGES_PATH, key | {"fromOffset": self._from_offset})
+        finally:
+            self._finished.set()
+
+
 class Subscription:
     """Reads a mailbox in order. Not thread-safe."""
 
     def __init__(self, pool: ConnectionPool, mailbox: str, name: str) -> None:
         self._pool = pool
-        result = pool.call_with_retry("POST", "/v1/subscriptions", {"mailbox": mailbox, "name": name})
+        result = pool.call_with_retry(
+            "POST", "/v1/subscriptions", {"mailbox": mailbox, "name": name}, is_deduplicated=True
+        )
         self._key = {"mailbox": mailbox, "name": name, "mailboxId": result["mailboxId"]}
         self._next_offset: int = result["nextOffset"]
-        self._executor = ThreadPoolExecutor(1, "postrider-prefetch")
-        self._next_page: Future[Any] | None = None
+        self._prefetch: _Prefetch | None = None
 
     def poll(self, timeout_seconds: float = 1) -> list[Message]:
         """Returns the messages after those already returned, or an empty list after `timeout_seconds`."""
         deadline = time.monotonic() + timeout_seconds
         while True:
             wait_ms = int(max(0, min(_MAX_WAIT_MS, 1000 * (deadline - time.monotonic()))))
-            result = self._fetch_page(wait_ms)
-            messages = [
-                Message(
-                    item["offset"], item["sender"], item["sequence"], item["acceptedAtMs"], decode_value(item["body"])
-                )
-                for item in result["messages"]
-            ]
-            self._next_offset = result["nextOffset"]
+            messages, next_offset = self._read_messages(wait_ms)
             if messages or time.monotonic() >= deadline:
+                # A KeyboardInterrupt in any step between these two would skip the messages.
+                self._next_offset = next_offset
                 return messages
+            self._next_offset = next_offset
 
     def acknowledge(self, offset: int) -> None:
         """Releases the messages up to and including `offset`. A later instance resumes after them."""
@@ -58,17 +83,25 @@ class Subscription:
 
     def delete(self) -> None:
         """Deletes the subscription, so that the mailbox no longer retains messages for it."""
-        self._pool.call_with_retry("DELETE", "/v1/subscriptions", self._key)
+        self._pool.call_with_retry("DELETE", "/v1/subscriptions", self._key, is_deduplicated=True)
+
+    def _read_messages(self, wait_ms: int) -> tuple[list[Message], int]:
+        """Returns the next messages and the offset after them."""
+        page = self._fetch_page(wait_ms)
+        messages = [
+            Message(item["offset"], item["sender"], item["sequence"], item["acceptedAtMs"], decode_value(item["body"]))
+            for item in page["messages"]
+        ]
+        return messages, page["nextOffset"]
 
     def _fetch_page(self, wait_ms: int) -> Any:
-        prefetch, self._next_page = self._next_page, None
-        if prefetch and prefetch.exception() is None and prefetch.result()["messages"]:
-            page = prefetch.result()
-        else:
+        prefetch, self._prefetch = self._prefetch, None
+        page = prefetch.wait_for_page(self._next_offset) if prefetch else None
+        if page is None:
             query = {"fromOffset": self._next_offset, "waitMs": wait_ms, "timeoutMs": wait_ms + ATTEMPT_TIMEOUT_MS}
             page = self._pool.call_with_retry("GET", _MESSAGES_PATH, self._key | query)
         if len(page["messages"]) >= _MIN_PREFETCH_MESSAGE_COUNT:
             # The node converts the next page while the caller processes this one.
-            next_query = self._key | {"fromOffset": page["nextOffset"]}
-            self._next_page = self._executor.submit(self._pool.call_once, "GET", _MESSAGES_PATH, next_query)
+            with suppress(RuntimeError):  # Some interpreters start no thread after the main thread has returned.
+                self._prefetch = _Prefetch(self._pool, self._key, page["nextOffset"])
         return page

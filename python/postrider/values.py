@@ -84,14 +84,21 @@ def _convert_to_builtin(value: Any) -> Any:
     raise TypeError(f"cannot encode a value of type {type(value).__name__}")
 
 
+# A node's JSON parser refuses longer numbers.
+_LONG_NUMBER = b"0" * 1000
+_DIGITS_TO_ZERO = bytes.maketrans(b"123456789", b"0" * 9)
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False, default=_convert_to_builtin)
+
+
+def _may_have_long_number(text: str) -> bool:
+    return len(text) >= len(_LONG_NUMBER) and _LONG_NUMBER in text.encode().translate(_DIGITS_TO_ZERO)
 
 
 def encode_value(value: Any) -> str:
     """Returns ASCII JSON. Raises TypeError for an unsupported type and RecursionError for a cycle."""
     try:
         text = _ENCODER.encode(value)
-        if "$" not in text:
+        if "$" not in text and not _may_have_long_number(text):
             return text
     except (TypeError, ValueError):
         pass  # The value needs type keys, which the slower conversion adds.

@@ -1,6 +1,7 @@
 package io.postrider.transport;
 
 import io.netty.util.NetUtil;
+import io.postrider.protocol.cluster.NodeInfo;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -11,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Date;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -55,8 +57,12 @@ final class Certificates {
         try {
             KeyPair keys = generateKeys();
             X509Certificate authority = Pem.parseCertificate(cluster.certificate());
-            boolean literal = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-            GeneralName name = new GeneralName(literal ? GeneralName.iPAddress : GeneralName.dNSName, host);
+            // Clients dial the seeds, and a node cannot tell which of those names lead to it.
+            GeneralName[] names = Stream.concat(
+                            Stream.of(host), cluster.listSeedNodes().stream().map(NodeInfo::host))
+                    .distinct()
+                    .map(Certificates::createName)
+                    .toArray(GeneralName[]::new);
             X509v3CertificateBuilder builder = createBuilder(
                             authority.getSubjectX500Principal(), new X500Principal("CN=Postrider node"), keys)
                     .addExtension(
@@ -66,12 +72,17 @@ final class Certificates {
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(
                             Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name));
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
             return signCertificate(builder, Pem.parsePrivateKey(cluster.privateKey()), keys);
         } catch (GeneralSecurityException | IOException | OperatorCreationException exception) {
             throw new IllegalStateException(
                     "cannot issue a certificate for host " + host + ": " + exception, exception);
         }
+    }
+
+    private static GeneralName createName(String host) {
+        boolean literal = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return new GeneralName(literal ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

@@ -5,6 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -45,6 +47,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     private @Nullable Future<?> timeout;
     private boolean detected;
     private boolean refused;
+    private boolean isInputClosed;
 
     ProtocolDetector(Transport transport, NodeInfo self, Transport.HttpService http, WorkBudget handshakes) {
         this.handshakes = handshakes;
@@ -103,12 +106,12 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                     () -> new InboundConnection(loop, self, channel, preamble).startHandshake(channel));
         } else if (input.getByte(input.readerIndex()) == TLS_HANDSHAKE_RECORD) {
             SslContext tls = transport.getTlsContexts().getHttpsContext(self.host());
-            moveChannel(channel, http.getLoop(), 0, () -> {
+            moveHttpChannel(channel, () -> {
                 channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                 http.initializeChannel(channel);
             });
         } else if (isLoopback(channel)) {
-            moveChannel(channel, http.getLoop(), 0, () -> http.initializeChannel(channel));
+            moveHttpChannel(channel, () -> http.initializeChannel(channel));
         } else {
             channel.writeAndFlush(Unpooled.copiedBuffer(HTTPS_REQUIRED, StandardCharsets.US_ASCII))
                     .addListener(ChannelFutureListener.CLOSE);
@@ -123,6 +126,18 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         context.close();
     }
 
+    /** The decoder would discard the unread bytes at the end of the input. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        isInputClosed |= event instanceof ChannelInputShutdownEvent;
+    }
+
+    private void moveHttpChannel(Channel channel, Runnable initializer) {
+        // An HTTP client may close its output and still await the responses.
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        moveChannel(channel, http.getLoop(), 0, initializer);
+    }
+
     private void moveChannel(Channel channel, TransportLoop loop, long delayNs, Runnable initializer) {
         // The extra task lets the acceptor finish its deregistration events before the other loop owns the channel.
         io.netty.channel.EventLoop acceptor = channel.eventLoop();
@@ -133,6 +148,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                             // Removal passes the unread bytes to the new handlers.
                             channel.pipeline().remove(this);
                             channel.config().setAutoRead(true);
+                            if (isInputClosed) {
+                                channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+                            }
                         }),
                         delayNs,
                         TimeUnit.NANOSECONDS));

@@ -59,6 +59,16 @@ class ClusterFileTest {
     }
 
     @Test
+    void hostCertificateCoversTheSeeds() throws Exception {
+        ClusterFile file = TransportTest.generateCluster().withSeeds(List.of("lab-0:7400", "10.0.0.2"));
+        String certificate =
+                Certificates.issueHostCertificate(file, "lab-0.example.test").certificate();
+        assertThat(Pem.parseCertificate(certificate).getSubjectAlternativeNames())
+                .map(name -> name.get(1).toString())
+                .containsExactly("lab-0.example.test", "lab-0", "10.0.0.2");
+    }
+
+    @Test
     void certificatesAreValidWhateverTheClocks() throws Exception {
         ClusterFile file = TransportTest.generateCluster();
         for (String certificate : List.of(

@@ -14,6 +14,9 @@ public final class Channel {
     /** The client that opened it or passed on its last message. An outbox has none. */
     public @Nullable ClientId client;
 
+    /** Null if the channel was opened before format 3 and has had no claim since. */
+    public @Nullable SequenceClaims claims;
+
     /** Set when the channel is added. */
     @Nullable
     MailboxHotFields mailbox;
@@ -40,7 +43,8 @@ public final class Channel {
             long earlierSweptSequence,
             int idleMinutes,
             boolean closed,
-            @Nullable ClientId client) {}
+            @Nullable ClientId client,
+            @Nullable SequenceClaims claims) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -60,6 +64,14 @@ public final class Channel {
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
         closed = image.closed();
+        claims = image.claims();
+        if (claims != null && claims.getLastSequence() == 0) {
+            claims = SequenceClaims.NONE;
+        }
+    }
+
+    public static int measureClaims(@Nullable SequenceClaims claims) {
+        return claims == null ? 0 : claims.hashes().length + claims.earlierBases().length;
     }
 
     /** Returns whether only the numbering of this named channel remains. */
@@ -80,7 +92,8 @@ public final class Channel {
                 earlierSweptSequence,
                 idleMinutes,
                 closed,
-                client);
+                client,
+                claims);
     }
 
     /** Returns the client if it may have undelivered messages. */

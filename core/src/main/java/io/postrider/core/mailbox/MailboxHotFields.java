@@ -159,6 +159,7 @@ public abstract class MailboxHotFields extends MailboxExecution {
             removeChannel(channel.id);
         } else if (!channel.closed) {
             channel.closed = true;
+            channel.claims = channel.claims == null ? null : SequenceClaims.NONE;
             setSelectedChannel(null);
             recordChannelChange(channel.id);
         }

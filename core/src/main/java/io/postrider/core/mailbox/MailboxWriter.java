@@ -154,7 +154,7 @@ public final class MailboxWriter {
         for (Channel channel : channels) {
             images.add(channel.toImage());
         }
-        writeList(images, _ -> CHANNEL_BYTES, MailboxPart.Channels::new);
+        writeList(images, image -> CHANNEL_BYTES + Channel.measureClaims(image.claims()), MailboxPart.Channels::new);
     }
 
     void writeRemovedChannels(List<Integer> channelIds) {

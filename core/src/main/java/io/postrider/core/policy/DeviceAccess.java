@@ -3,7 +3,6 @@ package io.postrider.core.policy;
 import io.postrider.core.name.Glob;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.DeviceToken;
@@ -23,14 +22,20 @@ public final class DeviceAccess {
         UnaryOperator<String> resolve =
                 owner -> owner.isEmpty() || principal.role() == Role.DEVICE ? principal.getName() : owner;
         return switch (operation) {
-            case Operation.OpenChannel(SenderIdentity sender, ClientId client) ->
-                new Operation.OpenChannel(sender.withOwner(resolve.apply(sender.owner())), client);
+            case Operation.OpenChannel open ->
+                new Operation.OpenChannel(
+                        open.sender().withOwner(resolve.apply(open.sender().owner())),
+                        open.client(),
+                        open.replaced(),
+                        open.forgedGenerations());
             case Operation.GetChannel(SenderIdentity sender) ->
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())));
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
             case Operation.OpenSubscription(String name, boolean temporary, String owner, String reader) ->
                 new Operation.OpenSubscription(name, temporary, resolve.apply(owner), reader);
+            case Operation.Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) ->
+                new Operation.Poll(name, fromOffset, maxBytes, longHoldMs, resolve.apply(owner));
             case Operation.Acknowledge(String name, long offset, String owner) ->
                 new Operation.Acknowledge(name, offset, resolve.apply(owner));
             case Operation.DeleteSubscription(String name, String owner) ->

@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.SequenceClaims;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
@@ -20,7 +21,7 @@ final class ChannelApplier {
     static OperationResult openChannel(Mailbox mailbox, Operation.OpenChannel open, Interner interner) {
         SenderIdentity sender = open.sender();
         Channel channel = mailbox.channels.findBySender(sender);
-        boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender);
+        boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender, open.forgedGenerations());
         Failure refusal = channel == null || isTakeover ? null : checkReopening(channel.sender.identity(), sender);
         if (refusal != null) {
             return refusal;
@@ -28,13 +29,16 @@ final class ChannelApplier {
         if (channel == null
                 || isTakeover
                 || channel.isExpired()
+                || new ChannelKey(mailbox.id, channel.id).equals(open.replaced())
                 || channel.sender.identity().generation() < sender.generation()) {
             // A new channel id fences the earlier generation, whose numbering continues.
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
+            SequenceClaims claims = channel == null || channel.claims == null ? SequenceClaims.NONE : channel.claims;
             if (channel != null) {
                 mailbox.removeChannel(channel.id);
             }
             channel = new Channel(++mailbox.lastChannelId, interner.internSender(sender), lastSequence);
+            channel.claims = open.forgedGenerations() == null ? null : claims.truncateTo(lastSequence);
             mailbox.putChannel(channel);
         }
         if (open.client() != null) {
@@ -42,6 +46,42 @@ final class ChannelApplier {
             mailbox.recordChannelChange(channel.id);
         }
         return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
+    }
+
+    /** Every copy of a claim gets the same verdict, so neither a retry nor a retransmission can pass for new data. */
+    static OperationResult claimSequences(Mailbox mailbox, Operation.ClaimSequences claim) {
+        SenderIdentity sender = claim.sender();
+        Channel channel = mailbox.channels.findBySender(sender);
+        if (channel != null && !Ownership.isOperator(sender.owner())) {
+            Failure refusal = Ownership.checkInstance(channel.sender.identity(), sender);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        long baseSequence = claim.firstSequence() - 1;
+        if (channel == null
+                || channel.id != claim.channelId()
+                || channel.isExpired()
+                || channel.sender.identity().generation() != sender.generation()
+                || baseSequence > channel.getLastSequence()) {
+            return new Failure(
+                    ErrorCode.SENDER_EXPIRED,
+                    "mailbox '" + mailbox.name + "' does not have this channel of sender '" + sender.name() + "'");
+        }
+        long savedSequence = channel.getLastSequence();
+        SequenceClaims claims = channel.claims;
+        if (claims == null) {
+            // This may repeat a request whose response the upgrade has interrupted.
+            claims = SequenceClaims.createEmpty(baseSequence, savedSequence);
+        } else if (claims.getLastSequence() < savedSequence) {
+            claims = SequenceClaims.createEmpty(savedSequence, 0);
+        }
+        OperationResult.ClaimVerdict verdict = claims.compareHashes(baseSequence, claim.hashes());
+        if (verdict == OperationResult.ClaimVerdict.ACCEPTED) {
+            channel.claims = claims.addRequest(baseSequence, claim.hashes());
+            mailbox.recordChannelChange(channel.id);
+        }
+        return new OperationResult.Claimed(verdict, savedSequence, claims.unverifiedSequence());
     }
 
     static void registerClient(ShardState state, Command.RegisterClient command) {

@@ -6,6 +6,7 @@ import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may use a channel or subscription. An empty owner or caller comes from format 1, which recorded none. */
@@ -24,16 +25,24 @@ public final class Ownership {
                 : createRefusal("sender", current.name(), current.owner(), requested.owner());
     }
 
+    /** Returns whether {@code requested} may take the name from {@code current} only if the generation of that is forged. */
+    public static boolean isContested(SenderIdentity current, SenderIdentity requested) {
+        return hasHigherRank(requested, current) && current.generation() > requested.generation();
+    }
+
     /** Returns whether the sender name of {@code channel} passes to the owner of {@code requested}. */
-    static boolean mayTakeName(Channel channel, SenderIdentity requested) {
+    static boolean mayTakeName(Channel channel, SenderIdentity requested, @Nullable List<Long> forgedGenerations) {
         SenderIdentity current = channel.sender.identity();
+        if (forgedGenerations != null && isContested(current, requested)) {
+            return forgedGenerations.contains(current.generation());
+        }
         boolean isReleased = (channel.closed || mayDisplace(requested, current))
                 && current.owner().equals(Principal.OPERATOR_NAME)
                 && current.generation() < requested.generation();
         return current.kind() == SenderIdentity.Kind.NAMED && (isReleased || hasHigherRank(requested, current));
     }
 
-    /** An operator's test under the name of a device must not lock that device out, and HTTP cannot close a sender. */
+    /** An operator's test under the name of a device must not lock that device out, even if it is killed. */
     private static boolean mayDisplace(SenderIdentity newer, SenderIdentity older) {
         return hasHigherRank(newer, older)
                 || (newer.owner().equals(DeviceToken.SHARED.name())

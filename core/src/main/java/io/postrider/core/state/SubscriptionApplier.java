@@ -12,7 +12,7 @@ import io.postrider.protocol.runtime.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** Opens, advances and deletes the subscriptions of a mailbox. */
-final class SubscriptionApplier {
+public final class SubscriptionApplier {
     private SubscriptionApplier() {}
 
     static OperationResult openSubscription(Mailbox mailbox, Operation.OpenSubscription open) {
@@ -107,7 +107,8 @@ final class SubscriptionApplier {
         }
     }
 
-    private static @Nullable Failure checkReader(Subscription subscription, String caller) {
+    /** Returns null if {@code caller} may open, poll and acknowledge {@code subscription}. */
+    public static @Nullable Failure checkReader(Subscription subscription, String caller) {
         boolean isDelegated = subscription.owner().equals(Principal.OPERATOR_NAME)
                 && !subscription.reader().isEmpty();
         return Ownership.checkAccess(

@@ -51,7 +51,7 @@ class ChannelApplierTest {
     void generationOfADeviceFencesNoOtherOwner(String device, String owner) {
         for (int generation = 1; generation <= 3; generation++) {
             shard.execute(1, new Operation.OpenChannel(createSender(generation, generation, device)));
-            OperationResult result = shard.execute(1, new Operation.OpenChannel(createSender(generation, 2, owner)));
+            OperationResult result = openAfterForgery(createSender(generation, 2, owner), generation);
             if (device.equals("other")) {
                 assertThat(result).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
             } else {
@@ -99,6 +99,15 @@ class ChannelApplierTest {
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "device"))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 1, "operator"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
+        assertThat(openAfterForgery(new SenderIdentity(SenderIdentity.Kind.NAMED, "rig", 1, "", "operator"), 3))
+                .isInstanceOf(OperationResult.ChannelState.class);
+    }
+
+    @Test
+    void higherRankTakesANameWhateverItsGenerationInLogsBeforeFormat3() {
+        shard.execute(1, new Operation.OpenChannel(createSender(1, 2, "device")));
+        assertThat(shard.execute(1, new Operation.OpenChannel(createSender(1, 1, "operator"), null, null, null)))
                 .isInstanceOf(OperationResult.ChannelState.class);
     }
 
@@ -116,8 +125,9 @@ class ChannelApplierTest {
     @ValueSource(ints = {1, 2, 3, 9})
     void operatorTakesANameFromTheSharedTokenWithoutLockingItOut(int deviceGeneration) {
         openChannel(SenderIdentity.Kind.NAMED, deviceGeneration, "device");
-        int channelId =
-                ((OperationResult.ChannelState) openChannel(SenderIdentity.Kind.NAMED, 2, "operator")).channelId();
+        int channelId = ((OperationResult.ChannelState) openAfterForgery(
+                        new SenderIdentity(SenderIdentity.Kind.NAMED, "rig", 2, "", "operator"), deviceGeneration))
+                .channelId();
         for (int generation = 1; generation <= 2; generation++) {
             assertThat(openChannel(SenderIdentity.Kind.NAMED, generation, "device"))
                     .hasFieldOrPropertyWithValue(
@@ -153,6 +163,10 @@ class ChannelApplierTest {
 
     private OperationResult openChannel(SenderIdentity.Kind kind, int generation, String owner) {
         return shard.execute(1, new Operation.OpenChannel(new SenderIdentity(kind, "rig", generation, "", owner)));
+    }
+
+    private OperationResult openAfterForgery(SenderIdentity sender, long forgedGeneration) {
+        return shard.execute(1, new Operation.OpenChannel(sender, null, null, List.of(forgedGeneration)));
     }
 
     private static SenderIdentity createSender(int nameIndex, int generation, String owner) {

@@ -71,13 +71,6 @@ public interface ClusterAccess {
         /** The mailbox has refused {@code attemptCount} attempts in succession, the last for an overdue timer. The channel keeps retrying. */
         default void onDeferred(int attemptCount) {}
 
-        /**
-         * The mailbox already had the messages up to {@code lastSequence}, and ignored those of a run. It precedes the acknowledgement.
-         *
-         * @param inDoubtSequence the last message that an unanswered transmission of this channel may have saved
-         */
-        default void onRepeated(long lastSequence, long inDoubtSequence) {}
-
         /** All messages up to {@code sequence} are saved. */
         void onAcknowledged(long sequence);
 

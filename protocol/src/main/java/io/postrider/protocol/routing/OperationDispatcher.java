@@ -77,6 +77,7 @@ public final class OperationDispatcher {
     private static boolean isLarge(Operation operation) {
         return switch (operation) {
             case Operation.SetParams set -> set.params().length > MAX_BATCHED_PARAMS_BYTES;
+            case Operation.ClaimSequences claim -> claim.hashes().length > MAX_BATCHED_PARAMS_BYTES;
             case Operation.DeleteDeadLetters delete -> hasManyIds(delete.selection());
             case Operation.ReplayDeadLetters replay -> hasManyIds(replay.selection());
             default -> false;

@@ -25,13 +25,35 @@ public sealed interface Operation {
      * Returns {@code ChannelState}. Opening the same identity again returns the same channel.
      *
      * @param client the client that timers ask from now on, or null to leave that unchanged
+     * @param replaced an abandoned channel of this instance. If it is still open, a new channel fences it.
+     * @param forgedGenerations the generations of other owners that the directory has not allocated. The leader sets it, and
+     *     it is null in logs before format 3.
      */
     @Tag(1)
-    record OpenChannel(SenderIdentity sender, @Nullable ClientId client) implements Operation {
+    record OpenChannel(
+            SenderIdentity sender,
+            @Nullable ClientId client,
+            @Nullable ChannelKey replaced,
+            @Nullable List<Long> forgedGenerations)
+            implements Operation {
         public OpenChannel(SenderIdentity sender) {
             this(sender, null);
         }
+
+        public OpenChannel(SenderIdentity sender, @Nullable ClientId client) {
+            this(sender, client, null, List.of());
+        }
     }
+
+    /**
+     * Binds sequences of a channel to bodies before they are appended, and returns {@code Claimed}. It fails with
+     * {@code SENDER_EXPIRED} unless the channel is the current one of {@code sender} and has saved all earlier sequences.
+     *
+     * @param hashes the int32 {@code MessageHash} of each body
+     */
+    @Tag(60)
+    record ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes)
+            implements Operation {}
 
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {
@@ -126,11 +148,15 @@ public sealed interface Operation {
      * @param longHoldMs how long the leader may hold an empty answer, or 0 for as long as any other
      */
     @Tag(16)
-    record Poll(String name, long fromOffset, int maxBytes, int longHoldMs) implements Read {
+    record Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) implements Read {
         public static final int MAX_LONG_HOLD_MS = 2000;
 
         public Poll(String name, long fromOffset, int maxBytes) {
             this(name, fromOffset, maxBytes, 0);
+        }
+
+        public Poll(String name, long fromOffset, int maxBytes, int longHoldMs) {
+            this(name, fromOffset, maxBytes, longHoldMs, "");
         }
     }
 

@@ -19,6 +19,7 @@ public sealed interface OperationResult
                 OperationResult.Pending,
                 OperationResult.NotHere,
                 OperationResult.ChannelState,
+                OperationResult.Claimed,
                 OperationResult.Located,
                 OperationResult.Described,
                 OperationResult.Detached,
@@ -52,6 +53,22 @@ public sealed interface OperationResult
 
     @Tag(4)
     record ChannelState(int channelId, long generation, long lastSequence) implements OperationResult {}
+
+    /**
+     * The result of a claim.
+     *
+     * @param lastSequence the last sequence that the channel has saved
+     * @param unverifiedSequence the bodies up to this sequence were saved before format 3, and were not compared
+     */
+    @Tag(60)
+    record Claimed(ClaimVerdict verdict, long lastSequence, long unverifiedSequence) implements OperationResult {}
+
+    /** How the bodies of a claim compare with those that already have their sequences. */
+    enum ClaimVerdict {
+        ACCEPTED,
+        DIFFERENT,
+        UNVERIFIABLE
+    }
 
     @Tag(5)
     record Located(MailboxLocation location, NodeInfo node) implements OperationResult {}

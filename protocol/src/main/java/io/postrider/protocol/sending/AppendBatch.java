@@ -98,9 +98,7 @@ final class AppendBatch {
             if (response instanceof Failure failure) {
                 channel.finishRun(0, failure.pending() ? run.lastSequence() : inDoubtSequence);
                 channel.onBatchFailed(run.attempt(), failure);
-            } else if (refusal != null && refusal.reason() == DataResponse.Reason.REPEATED) {
-                channel.onRunRepeated(run, refusal.lastSequence(), inDoubtSequence);
-            } else if (refusal != null) {
+            } else if (refusal != null && refusal.reason() != DataResponse.Reason.REPEATED) {
                 channel.finishRun(refusal.lastSequence(), inDoubtSequence);
                 channel.onRunRefused(run.attempt(), refusal);
             } else {

@@ -13,14 +13,19 @@ public final class ChannelRelease implements Cancellable {
 
     private final EventLoop loop;
     private final Runnable onFinished;
-    private final Map<SendChannel, Cancellable> calls = new LinkedHashMap<>();
+    private final Map<ClosableChannel, Cancellable> calls = new LinkedHashMap<>();
     private Cancellable timer = Cancellable.NONE;
 
+    /** A channel that a mailbox may have opened. */
+    public interface ClosableChannel {
+        Cancellable close(Runnable onClosed);
+    }
+
     /** Starts closing {@code channels}. {@code onFinished} runs later. */
-    public ChannelRelease(EventLoop loop, List<SendChannel> channels, Runnable onFinished) {
+    public ChannelRelease(EventLoop loop, List<? extends ClosableChannel> channels, Runnable onFinished) {
         this.loop = loop;
         this.onFinished = onFinished;
-        for (SendChannel channel : channels) {
+        for (ClosableChannel channel : channels) {
             calls.put(channel, channel.close(() -> {
                 calls.remove(channel);
                 if (calls.isEmpty()) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A refusal ends the current attempt: the channel pauses, finds out where and when to continue, and sends again from
  * the first unacknowledged message. Refusals of earlier attempts are ignored, but their acknowledgements count.
  */
-public final class SendChannel extends MailboxTracker implements ClusterAccess.OutboundChannel {
+public final class SendChannel extends MailboxTracker
+        implements ClusterAccess.OutboundChannel, ChannelRelease.ClosableChannel {
     /** The bytes that {@link #getBufferedBytes} counts for each message in addition to its body. */
     public static final int MESSAGE_OVERHEAD_BYTES = Integer.BYTES;
 
@@ -108,16 +109,32 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             int channelId,
             long nextSequence,
             ClusterAccess.ChannelListener listener) {
+        SendChannel channel = resumePaused(context, mailbox, mailboxId, channelId, nextSequence, listener);
+        channel.startSending();
+        return channel;
+    }
+
+    /** Like {@link #resume}, but the channel only buffers its messages until {@link #startSending}. */
+    public static SendChannel resumePaused(
+            SendContext context,
+            String mailbox,
+            long mailboxId,
+            int channelId,
+            long nextSequence,
+            ClusterAccess.ChannelListener listener) {
         SendChannel channel = new SendChannel(context, null, mailbox, mailboxId, listener);
         channel.opened = true;
         channel.channelId = channelId;
         channel.acknowledgedSequence = nextSequence - 1;
-        if (channel.adoptCachedLocation()) {
-            channel.onLocated();
-        } else {
-            channel.lookUpLocation();
-        }
         return channel;
+    }
+
+    public void startSending() {
+        if (adoptCachedLocation()) {
+            onLocated();
+        } else {
+            lookUpLocation();
+        }
     }
 
     static SendChannel open(
@@ -191,6 +208,9 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     public void registerClient(@Nullable ClientId remoteClient) {
         client = remoteClient;
         needsRegistration = true;
+        if (remoteClient == null) {
+            context.reporter.addChannel(this);
+        }
     }
 
     ChannelKey getKey() {
@@ -255,7 +275,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
             context.stalls.removeWaitingChannel();
         }
         buffer.clear();
-        if (client != null || session != null) {
+        if (needsRegistration || client != null || session != null) {
             context.reporter.removeChannel(this);
         }
         if (session != null) {
@@ -264,6 +284,7 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
     }
 
     /** Cancels the channel and releases its state in the mailbox. */
+    @Override
     public Cancellable close(Runnable onClosed) {
         cancel();
         if (!opened) {
@@ -314,7 +335,6 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         if (needsRegistration) {
             if (client == null) {
                 client = context.reporter.getOrCreateId(getShardId());
-                context.reporter.addChannel(this);
             }
             batch.addRegistration(client, getKey());
         }
@@ -339,13 +359,6 @@ public final class SendChannel extends MailboxTracker implements ClusterAccess.O
         // An earlier leader of an outbox may have sent more than this channel has been given so far.
         int savedCount = (int) Math.min(savedSequence - acknowledgedSequence, buffer.getMessageCount());
         acknowledgeMessages(savedCount, buffer.measureFirst(savedCount));
-    }
-
-    void onRunRepeated(AppendBatch.Run run, long lastSequence, long unknownSequence) {
-        if (!closed) {
-            listener.onRepeated(lastSequence, Math.max(inDoubtSequence, unknownSequence));
-        }
-        onRunSaved(run);
     }
 
     void onRunSaved(AppendBatch.Run run) {

@@ -10,9 +10,12 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.runtime.Cancellable;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,12 +30,18 @@ import org.jspecify.annotations.Nullable;
  * mailbox reports a newer generation.
  */
 public final class SenderSession {
+    private static final int MAX_QUERIED_CHANNEL_COUNT = 1 << 18;
+
     private final SendContext context;
     private final SenderIdentity identity;
     /** Its channels share the instance, which a batch then encodes once. */
     private Operation.OpenChannel openOperation;
 
     private final Set<SendChannel> channels = new LinkedHashSet<>();
+
+    /** The channels that {@link #getLastSequence} has opened, by mailbox. One that is dropped here expires when idle. */
+    private final LinkedHashMap<String, ChannelRelease.ClosableChannel> queriedChannels = new LinkedHashMap<>();
+
     private volatile boolean fenced;
 
     private SenderSession(SendContext context, SenderIdentity identity) {
@@ -113,13 +122,35 @@ public final class SenderSession {
             return context.loop.schedule(0, TimeUnit.MILLISECONDS, () -> callback.onResult(0, createFencedFailure()));
         }
         Operation operation = isNamed() ? openOperation : new Operation.GetChannel(getIdentity());
-        return context.operations.executeByName(mailbox, 0, RequestId.NONE, operation, callback);
+        return context.operations.executeByName(mailbox, 0, RequestId.NONE, operation, (mailboxId, result) -> {
+            if (isNamed() && result instanceof OperationResult.ChannelState state) {
+                addQueriedChannel(mailbox, mailboxId, state.channelId());
+            }
+            callback.onResult(mailboxId, result);
+        });
+    }
+
+    private void addQueriedChannel(String mailbox, long mailboxId, int channelId) {
+        queriedChannels.putLast(
+                mailbox,
+                onClosed -> context.operations.executeByName(
+                        mailbox,
+                        mailboxId,
+                        RequestId.NONE,
+                        new Operation.CloseChannel(channelId),
+                        (_, _) -> onClosed.run()));
+        if (queriedChannels.size() > MAX_QUERIED_CHANNEL_COUNT) {
+            queriedChannels.pollFirstEntry();
+        }
     }
 
     /** Discards unacknowledged messages, and releases the channels of an unnamed sender or the name of an operator's. */
     public Cancellable close(Runnable onClosed) {
         context.namedSessions.remove(getIdentity().name(), this);
-        return new ChannelRelease(context.loop, List.copyOf(channels), onClosed);
+        List<ChannelRelease.ClosableChannel> openChannels = new ArrayList<>(channels);
+        openChannels.addAll(queriedChannels.values());
+        queriedChannels.clear();
+        return new ChannelRelease(context.loop, openChannels, onClosed);
     }
 
     Operation.OpenChannel getOpenOperation(ClientId client) {

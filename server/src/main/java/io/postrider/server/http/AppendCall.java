@@ -4,19 +4,24 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.OperationResult.ClaimVerdict;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.sending.SendChannel;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the bodies of one HTTP item, and ends its call when the last is saved or the channel is refused. */
+/** Claims the sequences of one HTTP item and sends its bodies. It ends its call when the last is saved or the channel is refused. */
 final class AppendCall implements ClusterAccess.ChannelListener {
     private static final int MAX_DEFERRED_ATTEMPTS = 5;
 
@@ -36,7 +41,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
      * The response.
      *
      * @param lastSequence the last sequence that the mailbox has saved, which may exceed those of the request
-     * @param ignoredCount the number of leading bodies whose sequences an earlier request had used
+     * @param ignoredCount the number of leading bodies whose sequences were saved before format 3, with unknown bodies
      */
     record Saved(
             long lastSequence,
@@ -64,44 +69,63 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     }
 
     void sendBodies() {
-        SendChannel channel = SendChannel.resume(
+        SendChannel channel = SendChannel.resumePaused(
                 router.getSendContext(), handle.mailbox(), handle.mailboxId(), handle.channelId(), firstSequence, this);
         channel.registerClient(client);
-        call.setAbortHandler(failure -> new PostriderException(failure, true));
-        call.setStep(channel);
+        ByteWriter hashes = new ByteWriter(bodies.size() * Integer.BYTES);
         for (int index = 0; index < bodies.size(); index++) {
             Silence silence = silences.isEmpty() ? null : silences.get(firstSequence + index);
             if (silence != null) {
                 channel.markSilence(silence.durationMs(), silence.endMs());
             }
-            channel.send(bodies.get(index));
+            byte[] body = bodies.get(index);
+            channel.send(body);
+            hashes.writeInt(MessageHash.computeHash(firstSequence + index, body, 0, body.length));
+        }
+        Operation claim = new Operation.ClaimSequences(
+                handle.createIdentity(principal), handle.channelId(), firstSequence, hashes.toByteArray());
+        Cancellable claimCall = router.execute(
+                handle.mailbox(), handle.mailboxId(), RequestId.NONE, claim, (_, result) -> onClaimed(channel, result));
+        call.setAbortHandler(failure -> new PostriderException(failure, true));
+        call.setStep(() -> {
+            claimCall.cancel();
+            channel.cancel();
+        });
+    }
+
+    private void onClaimed(SendChannel channel, OperationResult result) {
+        if (!(result instanceof OperationResult.Claimed claimed)) {
+            channel.cancel();
+            onClaimFailed((Failure) result);
+        } else if (claimed.verdict() == ClaimVerdict.ACCEPTED) {
+            savedSequence = claimed.lastSequence();
+            ignoredCount = Math.clamp(claimed.unverifiedSequence() - firstSequence + 1, 0, bodies.size());
+            channel.startSending();
+        } else {
+            boolean isUnknown = claimed.verdict() == ClaimVerdict.UNVERIFIABLE;
+            String message = "sequences from firstSequence " + firstSequence + " were used for "
+                    + (isUnknown ? "bodies that can no longer be compared with these" : "other bodies")
+                    + "; open the channel again, and continue after its lastSequence";
+            call.fail(new HttpError(409, "SEQUENCE_CONFLICT", message, false, isUnknown)
+                    .addField("lastSequence", claimed.lastSequence()));
         }
     }
 
-    /** Sends only if the mailbox confirms that the handle names the caller's channel. */
-    void verifyAndSendBodies() {
+    private void onClaimFailed(Failure failure) {
+        if (failure.code() != ErrorCode.MAILBOX_NOT_FOUND) {
+            onFailed(failure, false);
+            return;
+        }
+        // If another mailbox has the name now, only the channel is gone.
         call.setStep(router.execute(
-                handle.mailbox(), 0, RequestId.NONE, handle.createQuery(principal), (mailboxId, result) -> {
-                    if (result instanceof Failure failure) {
-                        call.finish(failure);
-                    } else if (mailboxId == handle.mailboxId() && isCurrentChannel(result)) {
-                        sendBodies();
-                    } else {
-                        String message = "mailbox '" + handle.mailbox() + "' does not have this channel of sender '"
-                                + handle.sender() + "'";
-                        Failure expiry = new Failure(ErrorCode.SENDER_EXPIRED, message);
-                        call.fail(explainRefusal(expiry, false, mailboxId == handle.mailboxId() ? result : expiry));
-                    }
-                }));
-    }
-
-    @Override
-    public void onRepeated(long lastSequence, long inDoubtSequence) {
-        long repeatedCount = Math.min(bodies.size(), lastSequence - firstSequence + 1);
-        if (lastSequence > Math.max(inDoubtSequence, savedSequence)) {
-            ignoredCount = repeatedCount;
-        }
-        savedSequence = Math.max(savedSequence, lastSequence);
+                handle.mailbox(),
+                0,
+                RequestId.NONE,
+                new Operation.Locate(),
+                (_, result) -> call.finish(
+                        result instanceof Failure other
+                                ? other
+                                : new Failure(ErrorCode.SENDER_EXPIRED, failure.message()))));
     }
 
     @Override

@@ -4,15 +4,17 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Principal;
-import io.postrider.transport.TokenSigner;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 
-/** All that a node needs to continue a channel, so that no node keeps state for HTTP senders. */
+/**
+ * All that a node needs to continue a channel, so that no node keeps state for HTTP senders. The mailbox verifies it at each use.
+ *
+ * @param signature ignored; only handles of 0.5.0 have one
+ */
 record ChannelHandle(String mailbox, long mailboxId, int channelId, String sender, long generation, String signature) {
     private static final int VERSION = 1;
     private static final Codec<ChannelHandle> CODEC = Codec.ofStored(ChannelHandle.class);
@@ -33,21 +35,12 @@ record ChannelHandle(String mailbox, long mailboxId, int channelId, String sende
         throw Parameters.createInvalidArgument("channel is not a handle that POST /v1/channels returned");
     }
 
-    /** The signature shows that the mailbox has given this channel to {@code principal}, which saves asking it again. */
-    ChannelHandle withSignature(TokenSigner signer, Principal principal) {
-        Slice content =
-                CODEC.encode(new ChannelHandle(mailbox, mailboxId, channelId, sender, generation, principal.getName()));
-        return new ChannelHandle(
-                mailbox, mailboxId, channelId, sender, generation, signer.computeSignature("CHANNEL", content));
-    }
-
-    boolean isSignedFor(TokenSigner signer, Principal principal) {
-        return TokenSigner.areEqual(withSignature(signer, principal).signature, signature);
+    SenderIdentity createIdentity(Principal principal) {
+        return new SenderIdentity(SenderIdentity.Kind.NAMED, sender, generation, "", principal.getName());
     }
 
     Operation createQuery(Principal principal) {
-        return new Operation.GetChannel(
-                new SenderIdentity(SenderIdentity.Kind.NAMED, sender, generation, "", principal.getName()));
+        return new Operation.GetChannel(createIdentity(principal));
     }
 
     String formatText() {

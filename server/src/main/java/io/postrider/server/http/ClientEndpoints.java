@@ -9,6 +9,7 @@ import io.postrider.protocol.rpc.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Lets an HTTP client answer the queries that precede the expiration of timers. */
 final class ClientEndpoints {
@@ -26,6 +27,18 @@ final class ClientEndpoints {
 
     static String formatChannelId(ChannelKey key) {
         return key.mailboxId() + "." + key.channelId();
+    }
+
+    static @Nullable ChannelKey parseOptionalChannelId(Parameters parameters, String name) {
+        if (!parameters.contains(name)) {
+            return null;
+        }
+        String[] parts = parameters.getText(name).split("\\.", 2);
+        try {
+            return new ChannelKey(Long.parseLong(parts[0]), Integer.parseInt(parts.length == 2 ? parts[1] : ""));
+        } catch (NumberFormatException _) {
+            throw Parameters.createInvalidArgument(name + " is not a channelId that POST /v1/channels returned");
+        }
     }
 
     CompletableFuture<Queries> pollQueries(Parameters parameters) {

@@ -6,13 +6,18 @@ import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** The client through which HTTP requests reach the cluster. */
 final class Gateway extends ClusterClient {
@@ -57,16 +62,42 @@ final class Gateway extends ClusterClient {
         return getRunner().runCall(name, options, body);
     }
 
+    /** Reports a number above all that the directory shard {@code shardId} has allocated before. */
+    void allocateGeneration(Call<?> call, int shardId, LongConsumer callback) {
+        call.setStep(router.callUntilAvailable(shardId, new DirectoryRequest.AllocateGeneration(), response -> {
+            if (response instanceof DirectoryResponse.Generation allocated) {
+                callback.accept(allocated.generation());
+            } else {
+                call.finish((Failure) response);
+            }
+        }));
+    }
+
+    /**
+     * A client that has abandoned its request may have repeated it and sent others. If its connection is still open, all those
+     * follow what {@code call} has read or allocated so far.
+     */
+    void runIfConnected(Call<?> call, Parameters parameters, Runnable step) {
+        // The loop serves the connection too, and first handles the other events of its current poll.
+        call.setStep(router.getLoop().schedule(0, TimeUnit.MILLISECONDS, () -> {
+            if (parameters.isConnected().getAsBoolean()) {
+                step.run();
+            } else {
+                call.finish(new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "the client has closed its side of the connection, which cancels this request"));
+            }
+        }));
+    }
+
     /** Makes {@code operation} the current step of {@code call}, and fails the call if the mailbox refuses it. */
     void executeOperation(
             Call<?> call,
             String mailbox,
             long mailboxId,
+            RequestId requestId,
             Operation operation,
             ClusterAccess.OperationCallback onSuccess) {
-        RequestId requestId = operation instanceof Operation.Deduplicated
-                ? new RequestId(router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE), 1)
-                : RequestId.NONE;
         call.setStep(router.execute(mailbox, mailboxId, requestId, operation, (answeringId, result) -> {
             if (result instanceof Failure failure) {
                 call.finish(failure);

@@ -3,6 +3,7 @@ package io.postrider.server.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.postrider.protocol.codec.ByteWriter;
@@ -20,7 +22,7 @@ import io.postrider.protocol.codec.Slice;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the requests of one connection in order. It buffers no body before the request is authorized. */
+/** Serves the requests of one connection in order. It buffers a body only for a valid token. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Routes routes;
@@ -32,6 +34,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private ByteWriter body = new ByteWriter(0);
     private boolean keepAlive;
     private boolean responding;
+    private boolean isInputClosed;
 
     HttpConnection(Routes routes, RequestMemory memory) {
         super(false);
@@ -56,6 +59,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
             context.close();
+        } else if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+            isInputClosed = true;
+            processInput(context);
         }
     }
 
@@ -77,7 +83,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 ReferenceCountUtil.release(message);
             }
         }
-        context.channel().config().setAutoRead(input.isEmpty());
+        if (isInputClosed && !responding) {
+            context.close();
+        } else {
+            context.channel().config().setAutoRead(input.isEmpty());
+        }
     }
 
     private void processMessage(ChannelHandlerContext context, HttpObject message) {
@@ -90,7 +100,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             // After a refusal, such a client may or may not send its body.
             boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
             keepAlive = HttpUtil.isKeepAlive(request) && !expectsContinue;
-            invocation = routes.authorizeRequest(request, context.channel()::isActive);
+            invocation = routes.authorizeRequest(
+                    request, () -> !isInputClosed && context.channel().isActive());
             memory.checkRequestSize(HttpUtil.getContentLength(request, 0L));
             keepAlive = HttpUtil.isKeepAlive(request);
             if (expectsContinue) {
@@ -98,7 +109,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
         }
         if (message instanceof HttpContent content && invocation != null) {
-            int byteCount = content.content().readableBytes();
+            int byteCount = invocation.readsBody() ? content.content().readableBytes() : 0;
             memory.checkRequestSize((long) body.getSize() + byteCount);
             memory.reserveBytes(byteCount);
             int position = body.reserve(byteCount);
@@ -121,7 +132,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private Reply computeReply(Routes.Invocation request, Slice content) {
         try {
-            Object result = memory.parseBody(content, request::start).get();
+            Object result = memory.parseBody(content, request.starter()).get();
             return result instanceof Reply reply ? reply : Reply.ofJson(200, result);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
             return HttpError.convertFailure(failure).createReply();

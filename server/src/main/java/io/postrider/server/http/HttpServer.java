@@ -21,6 +21,9 @@ public final class HttpServer implements Transport.HttpService {
     /** Longer than the longest {@code timeoutMs}. */
     private static final int IDLE_SECONDS = 120;
 
+    /** Reading stops while requests wait, so the depth stays below the number that 1 MiB can hold. */
+    private static final int MAX_PIPELINE_DEPTH = 1 << 16;
+
     private final ClusterFile cluster;
     private final NodeInfo self;
     private final NodeMonitor monitor;
@@ -44,9 +47,11 @@ public final class HttpServer implements Transport.HttpService {
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
-                        new HttpServerCodec(new HttpDecoderConfig()
-                                .setMaxInitialLineLength(16 << 10)
-                                .setMaxChunkSize(64 << 10)),
+                        new HttpServerCodec(
+                                new HttpDecoderConfig()
+                                        .setMaxInitialLineLength(16 << 10)
+                                        .setMaxChunkSize(64 << 10),
+                                MAX_PIPELINE_DEPTH),
                         new HttpConnection(
                                 getComponents().routes(), getComponents().memory()));
     }

@@ -39,9 +39,7 @@ final class Routes {
     }
 
     /** An authorized request that still lacks its body. The result is a {@link Reply} or a value to send as JSON. */
-    interface Invocation {
-        Supplier<?> start(JsonNode body);
-    }
+    record Invocation(boolean readsBody, Function<JsonNode, Supplier<?>> starter) {}
 
     private record Route(Access access, Endpoint endpoint) {}
 
@@ -54,6 +52,7 @@ final class Routes {
         SendingEndpoints sending = new SendingEndpoints(gateway, signer, maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
         addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
+        addRoute("DELETE", "/v1/channels", Access.DEVICE, allowBulk(sending::closeChannel));
         addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
 
         ClientEndpoints clients = new ClientEndpoints(gateway, new ClientHandles(signer));
@@ -113,11 +112,23 @@ final class Routes {
             throw new HttpError(
                     405, ErrorCode.INVALID_ARGUMENT.name(), uri.rawPath() + " takes " + routesByMethod.keySet());
         }
-        Principal principal =
-                authenticator.requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        authenticator.requireAccess(route.access(), authorization);
+        boolean isRead = request.method().equals(HttpMethod.GET);
         try {
             Map<String, List<String>> query = uri.parameters();
-            return body -> route.endpoint().start(new Parameters(query, body, principal, isConnected));
+            // The token may be revoked while the body arrives, or while a poll waits.
+            return new Invocation(route.access() != Access.PUBLIC, body -> {
+                Principal principal = authenticator.requireAccess(route.access(), authorization);
+                Supplier<?> pending = route.endpoint().start(new Parameters(query, body, principal, isConnected));
+                return () -> {
+                    Object result = pending.get();
+                    if (isRead) {
+                        authenticator.requireAccess(route.access(), authorization);
+                    }
+                    return result;
+                };
+            });
         } catch (IllegalArgumentException exception) {
             throw Parameters.createInvalidArgument("invalid query: " + exception.getMessage());
         }

@@ -11,12 +11,10 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
-import io.postrider.protocol.rpc.DirectoryRequest;
-import io.postrider.protocol.rpc.DirectoryResponse;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
@@ -28,26 +26,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /** Opens senders and channels, and appends messages. */
 final class SendingEndpoints {
     private final Gateway gateway;
-    private final TokenSigner signer;
     private final ClientHandles clients;
     private final int maxRequestBytes;
 
     /** The highest generation that each directory shard has given to this node. Only the gateway's loop uses it. */
     private final long[] allocatedGenerations = new long[ShardIds.FIRST_DATA_SHARD];
 
-    record OpenedSender(long generation, int maxRequestBytes) {}
+    record OpenedSender(long generation, int maxRequestBytes, boolean needsClose) {}
 
     record OpenedChannel(String channel, long lastSequence, long generation, String channelId, String clientId) {}
 
     SendingEndpoints(Gateway gateway, TokenSigner signer, int maxRequestBytes) {
         this.gateway = gateway;
-        this.signer = signer;
         clients = new ClientHandles(signer);
         this.maxRequestBytes = maxRequestBytes;
     }
@@ -58,7 +53,12 @@ final class SendingEndpoints {
                 "openSender",
                 parameters.getCallOptions(),
                 call -> allocateGeneration(
-                        call, sender, generation -> call.complete(new OpenedSender(generation, maxRequestBytes))));
+                        call,
+                        sender,
+                        generation -> call.complete(new OpenedSender(
+                                generation,
+                                maxRequestBytes,
+                                parameters.principal().token() == null))));
     }
 
     CompletableFuture<OpenedChannel> openChannel(Parameters parameters) {
@@ -69,16 +69,18 @@ final class SendingEndpoints {
         String site = parameters.getText("site", "").isEmpty() ? "" : gateway.getName(parameters, "site");
         long givenGeneration = parameters.getInteger("generation", 1, Parameters.MAX_INTEGER, 0);
         ClientId client = clients.parseOptionalClientId(parameters);
+        ChannelKey replaced = ClientEndpoints.parseOptionalChannelId(parameters, "replacedChannelId");
         return gateway.runCall("openChannel", parameters.getCallOptions(), call -> {
             LongConsumer open = generation -> {
                 Operation operation = new Operation.OpenChannel(
                         new SenderIdentity(SenderIdentity.Kind.NAMED, sender, generation, site, principal.getName()),
-                        client);
-                gateway.executeOperation(call, mailbox, 0, operation, (mailboxId, result) -> {
+                        client,
+                        replaced,
+                        List.of());
+                gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, (mailboxId, result) -> {
                     OperationResult.ChannelState state = (OperationResult.ChannelState) result;
-                    ChannelHandle handle = new ChannelHandle(
-                                    mailbox, mailboxId, state.channelId(), sender, generation, "")
-                            .withSignature(signer, principal);
+                    ChannelHandle handle =
+                            new ChannelHandle(mailbox, mailboxId, state.channelId(), sender, generation, "");
                     call.complete(new OpenedChannel(
                             handle.formatText(),
                             state.lastSequence(),
@@ -89,7 +91,9 @@ final class SendingEndpoints {
             };
             if (givenGeneration == 0) {
                 allocateGeneration(
-                        call, sender, generation -> runIfConnected(call, parameters, () -> open.accept(generation)));
+                        call,
+                        sender,
+                        generation -> gateway.runIfConnected(call, parameters, () -> open.accept(generation)));
             } else if (givenGeneration <= allocatedGenerations[ShardIds.getDirectoryShard(sender)]) {
                 open.accept(givenGeneration);
             } else {
@@ -109,36 +113,42 @@ final class SendingEndpoints {
     CompletableFuture<AppendCall.Saved> sendMessages(Parameters parameters) {
         ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
         Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
-        boolean isTrusted =
-                parameters.principal().token() == null || handle.isSignedFor(signer, parameters.principal());
         long firstSequence = parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER);
         List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
         ClientId client = clients.parseOptionalClientId(parameters);
         Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
-        return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
-            AppendCall append = new AppendCall(
-                    gateway.getRouter(), call, handle, parameters.principal(), firstSequence, bodies, client, silences);
-            if (isTrusted) {
-                append.sendBodies();
-            } else {
-                append.verifyAndSendBodies();
-            }
-        });
+        return gateway.runCall(
+                "sendMessages",
+                parameters.getCallOptions(),
+                call -> new AppendCall(
+                                gateway.getRouter(),
+                                call,
+                                handle,
+                                parameters.principal(),
+                                firstSequence,
+                                bodies,
+                                client,
+                                silences)
+                        .sendBodies());
     }
 
-    /**
-     * A client that has abandoned its request may have repeated it, and a generation that was allocated since then would fence that
-     * retry. While the connection is open, any retry gets a later generation.
-     */
-    private void runIfConnected(Call<?> call, Parameters parameters, Runnable step) {
-        // The loop serves the connection too, and first handles the other events of its current poll.
-        call.setStep(gateway.getRouter().getLoop().schedule(0, TimeUnit.MILLISECONDS, () -> {
-            if (parameters.isConnected().getAsBoolean()) {
-                step.run();
-            } else {
-                call.finish(new Failure(ErrorCode.UNAVAILABLE, "the client has closed its connection"));
-            }
-        }));
+    CompletableFuture<Object> closeChannel(Parameters parameters) {
+        ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
+        Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
+        if (parameters.principal().token() != null) {
+            // A device keeps its sender names.
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        return gateway.runCall(
+                "closeChannel",
+                parameters.getCallOptions(),
+                call -> gateway.executeOperation(
+                        call,
+                        handle.mailbox(),
+                        handle.mailboxId(),
+                        RequestId.NONE,
+                        new Operation.CloseChannel(handle.channelId()),
+                        (_, _) -> call.complete(Map.of())));
     }
 
     /** The call that has opened a channel to {@code mailbox} has cached its location. */
@@ -167,15 +177,10 @@ final class SendingEndpoints {
 
     private void allocateGeneration(Call<?> call, String sender, LongConsumer callback) {
         int shardId = ShardIds.getDirectoryShard(sender);
-        call.setStep(gateway.getRouter()
-                .callUntilAvailable(shardId, new DirectoryRequest.AllocateGeneration(), response -> {
-                    if (response instanceof DirectoryResponse.Generation allocated) {
-                        allocatedGenerations[shardId] = Math.max(allocatedGenerations[shardId], allocated.generation());
-                        callback.accept(allocated.generation());
-                    } else {
-                        call.finish((Failure) response);
-                    }
-                }));
+        gateway.allocateGeneration(call, shardId, generation -> {
+            allocatedGenerations[shardId] = Math.max(allocatedGenerations[shardId], generation);
+            callback.accept(generation);
+        });
     }
 
     /** Validates here, because one invalid body would fail a whole append, which other senders share. */

@@ -15,6 +15,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.value.JsonValues;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -72,12 +73,13 @@ final class SubscriptionEndpoints {
         CallOptions options = parameters.getCallOptions();
         long fromOffset = parameters.getInteger("fromOffset", 0, Parameters.MAX_INTEGER, 0);
         long waitMs = parameters.getInteger("waitMs", 0, options.timeoutMs() - 1, 0);
-        CompletableFuture<OperationResult.Messages> page =
-                gateway.runCall("poll", options, call -> startPoll(call, key, fromOffset, waitMs));
+        CompletableFuture<OperationResult.Messages> page = gateway.runCall(
+                "poll", options, call -> startPoll(call, key, parameters.principal(), fromOffset, waitMs));
         return () -> convertPage(page.join());
     }
 
-    private void startPoll(Call<OperationResult.Messages> call, Key key, long fromOffset, long waitMs) {
+    private void startPoll(
+            Call<OperationResult.Messages> call, Key key, Principal principal, long fromOffset, long waitMs) {
         List<Cancellable> steps = new ArrayList<>();
         Consumer<Operation> execute = operation -> steps.add(gateway.getRouter()
                 .execute(key.mailbox(), key.mailboxId(), RequestId.NONE, operation, (_, result) -> {
@@ -87,7 +89,7 @@ final class SubscriptionEndpoints {
                         default -> call.complete(new OperationResult.Messages(fromOffset, Slice.EMPTY));
                     }
                 }));
-        execute.accept(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES));
+        execute.accept(DeviceAccess.bindOwner(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES), principal));
         // An empty page needs an answer from the mailbox, so that an unreachable mailbox does not look idle.
         steps.add(gateway.getRouter()
                 .getLoop()
@@ -101,18 +103,23 @@ final class SubscriptionEndpoints {
     private CompletableFuture<Object> runOperation(Parameters parameters, Function<String, Operation> factory) {
         Key key = readKey(parameters);
         Operation operation = DeviceAccess.bindOwner(factory.apply(key.name()), parameters.principal());
+        var clientRequest = SubscriptionChange.ClientRequest.parseOptional(parameters);
         return gateway.runCall(
                 operation.getClass().getSimpleName(),
                 parameters.getCallOptions(),
-                call -> gateway.executeOperation(
-                        call,
-                        key.mailbox(),
-                        key.mailboxId(),
-                        operation,
-                        (mailboxId, result) -> call.complete(
-                                result instanceof OperationResult.Messages cursor
-                                        ? new Opened(Long.toString(mailboxId), cursor.nextOffset())
-                                        : Map.of())));
+                call -> new SubscriptionChange(
+                                gateway,
+                                call,
+                                parameters,
+                                key.mailbox(),
+                                key.name(),
+                                operation,
+                                clientRequest,
+                                (mailboxId, result) -> call.complete(
+                                        result instanceof OperationResult.Messages cursor
+                                                ? new Opened(Long.toString(mailboxId), cursor.nextOffset())
+                                                : Map.of()))
+                        .startChange(key.mailboxId()));
     }
 
     private Key readKey(Parameters parameters) {

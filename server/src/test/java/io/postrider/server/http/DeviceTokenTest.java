@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.client.DeviceTokens;
 import io.postrider.client.PostriderClient;
+import io.postrider.client.Sender;
 import io.postrider.client.TokenSpec;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.runtime.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -86,6 +92,72 @@ class DeviceTokenTest {
     }
 
     @Test
+    void revocationEndsAWaitingHttpPoll() throws Exception {
+        DeviceTokens.Issued issued = issueToken("polling");
+        String key = "?name=polling&mailbox=token/commands";
+        assertThat(getStatus(issued, "POST /v1/subscriptions" + key)).isEqualTo(200);
+        long nextOffset = cluster.sendRequest(
+                        0, issued.secret(), "GET /v1/subscriptions/messages" + key + "&waitMs=500", "")
+                .readField("/nextOffset")
+                .asLong();
+        try (Socket socket = openSocket()) {
+            String request = "GET /v1/subscriptions/messages" + key + "&waitMs=25000&fromOffset=" + nextOffset
+                    + " HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nAuthorization: Bearer "
+                    + issued.secret() + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(StandardCharsets.US_ASCII)
+                    .endsWith("100");
+            tokens.revokeTokens(List.of("polling")).join();
+            cluster.client.sendMessage("token/commands", "after the revocation").join();
+            assertThat(socket.getInputStream()).asString(StandardCharsets.UTF_8).contains("HTTP/1.1 401");
+        }
+    }
+
+    @Test
+    void bodyWithoutATokenIsNotBuffered() throws Exception {
+        // A buffered body of this size would exceed maxRequestBytes.
+        int byteCount = 21 << 20;
+        try (Socket socket = openSocket()) {
+            String request = "GET /dashboard.css HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+                    + Integer.toHexString(byteCount) + "\r\n" + " ".repeat(byteCount) + "\r\n0\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream()).asString(StandardCharsets.UTF_8).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void operatorThatOnlyReadsTheLastSequenceReleasesTheName() throws Exception {
+        Sender sender = cluster.client.openSender("queried").join();
+        sender.getLastSequence("token/rig/1").join();
+        sender.close().join();
+        assertThat(getStatus(issueToken("queried"), "POST /v1/channels?sender=queried&mailbox=token/rig/1"))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void earlierInstanceOfHigherRankCannotTakeTheNameBack() throws Exception {
+        try (PostriderClient device = PostriderClient.connect(tokens.createClusterFile(issueToken("earlier")))) {
+            Sender issuedSender = device.openSender("ranked").join();
+            Sender operatorSender = cluster.client.openSender("ranked").join();
+            cluster.sendRequest(
+                    0,
+                    cluster.file.deriveToken(Role.DEVICE),
+                    "POST /v1/channels?sender=ranked&mailbox=token/rig/1",
+                    "");
+            assertUnauthorized(issuedSender.getLastSequence("token/rig/1"), "belongs to 'device'");
+            assertThatThrownBy(operatorSender.getLastSequence("token/rig/1")::join)
+                    .cause()
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
+            assertThat(device.openSender("ranked")
+                            .join()
+                            .getLastSequence("token/rig/1")
+                            .join())
+                    .isZero();
+        }
+    }
+
+    @Test
     void revocationFailsUntilEveryNodeHasSavedIt() throws Exception {
         DeviceTokens.Issued issued = issueToken("unconfirmed");
         String tokenId = issued.token().formatId();
@@ -119,6 +191,12 @@ class DeviceTokenTest {
         return tokens.issueTokens(List.of(new TokenSpec(name, List.of("token/rig/*"), List.of("token/commands"))))
                 .join()
                 .getFirst();
+    }
+
+    private Socket openSocket() throws IOException {
+        return new Socket(
+                InetAddress.getLoopbackAddress(),
+                cluster.local.listNodes().getFirst().port());
     }
 
     private int getStatus(DeviceTokens.Issued issued, String requestLine) throws Exception {

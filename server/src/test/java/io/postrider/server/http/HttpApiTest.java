@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestCluster.Resolver.class)
 class HttpApiTest {
@@ -44,9 +45,9 @@ class HttpApiTest {
         cluster.client
                 .moveMailbox(Selector.of("http/é"), Target.ofSite("site-1"))
                 .join();
-        assertThat(sendBodies(1, channel, 1, "1, 2").text()).isEqualTo("{\"lastSequence\":2,\"ignoredCount\":2}");
-        assertThat(sendBodies(2, channel, 2, "2, 3").text()).isEqualTo("{\"lastSequence\":3,\"ignoredCount\":1}");
-        assertThat(sendBodies(2, channel, 1, "NaN").text()).isEqualTo("{\"lastSequence\":3,\"ignoredCount\":1}");
+        assertThat(sendBodies(1, channel, 1, "1, 2").text()).isEqualTo("{\"lastSequence\":2}");
+        assertThat(sendBodies(2, channel, 2, "2, 3").text()).isEqualTo("{\"lastSequence\":3}");
+        assertError(sendBodies(2, channel, 1, "NaN"), 409, "SEQUENCE_CONFLICT", "\"lastSequence\":3");
         assertError(sendBodies(0, channel, 5, "5"), 409, "SEQUENCE_GAP", "\"lastSequence\":3");
 
         String key = "?mailbox=http/%C3%A9&name=reader";
@@ -209,6 +210,9 @@ class HttpApiTest {
             assertThat(callAsDevice(request + "display", "").status())
                     .isEqualTo(requestLine.startsWith("DELETE") ? 403 : 200);
         }
+        String poll = "GET /v1/subscriptions/messages?mailbox=http/alerts&name=";
+        assertError(callAsDevice(poll + "pager", ""), 403, "belongs to 'operator'");
+        assertThat(callAsDevice(poll + "display", "").status()).isEqualTo(200);
         try (PostriderClient device = PostriderClient.connect(cluster.file.withRole(Role.DEVICE))) {
             assertThatThrownBy(device.openSubscription("http/alerts", "pager")::join)
                     .hasMessageContaining("belongs to 'operator'");
@@ -282,6 +286,20 @@ class HttpApiTest {
             assertThat(socket.getInputStream())
                     .asString(StandardCharsets.UTF_8)
                     .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 401", "HTTP/1.1 400");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1})
+    void requestsBeforeAHalfCloseAreAnswered(int requestCount) throws IOException {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                cluster.local.listNodes().getFirst().port())) {
+            String requests = "GET /healthz HTTP/1.1\r\n\r\n".repeat(requestCount);
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+            socket.shutdownOutput();
+            String responses = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertThat(responses.split("serving", -1).length - 1).isEqualTo(requestCount);
         }
     }
 

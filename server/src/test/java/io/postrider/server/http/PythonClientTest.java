@@ -3,6 +3,7 @@ package io.postrider.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.client.PostriderClient;
+import io.postrider.client.TokenSpec;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Target;
 import io.postrider.server.local.LocalNode;
@@ -42,6 +43,27 @@ class PythonClientTest {
                 .join();
         assertThat(Programs.runProgram(createRunner("test_values", "test_channel", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
+    }
+
+    @Test
+    void failureTestsPass() throws Exception {
+        for (String name : List.of(
+                "fork", "backlog", "close", "flush", "repeat", "reopen", "sequence", "body", "other", "owner")) {
+            createMailboxes("python/failure/" + name);
+        }
+        ProcessBuilder runner = createRunner("test_failures");
+        TokenSpec token = new TokenSpec("python", List.of("python/failure/owner"), List.of());
+        runner.environment().put("OPERATOR_TOKEN", cluster.file.token());
+        runner.environment()
+                .put(
+                        "ISSUED_TOKEN",
+                        cluster.client
+                                .getTokens()
+                                .issueTokens(List.of(token))
+                                .join()
+                                .getFirst()
+                                .secret());
+        assertThat(Programs.runProgram(runner, "")).endsWith("\nOK\n");
     }
 
     @Test

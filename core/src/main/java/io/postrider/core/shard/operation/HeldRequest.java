@@ -99,6 +99,7 @@ final class HeldRequest {
             return operation instanceof Operation.Poll
                             || operation instanceof Operation.Locate
                             || operation instanceof Operation.OpenChannel
+                            || operation instanceof Operation.ClaimSequences
                             || result instanceof OperationResult.NotHere
                     ? 0
                     : MAX_HOLD_AFTER_RESULT_MS;

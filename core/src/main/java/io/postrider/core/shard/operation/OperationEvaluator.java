@@ -17,6 +17,7 @@ import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
 import io.postrider.core.state.Ownership;
 import io.postrider.core.state.ShardState;
+import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
@@ -54,9 +55,11 @@ public final class OperationEvaluator {
     /** Accepted messages never change, so a deposed leader can return fewer of them but no wrong one. */
     boolean toleratesStaleState(Item item) {
         Mailbox mailbox = state.findMailbox(item.request.mailboxId());
-        return item.operation instanceof Operation.Poll poll
-                && mailbox != null
-                && mailbox.findSubscription(poll.name()) != null;
+        if (!(item.operation instanceof Operation.Poll poll) || mailbox == null) {
+            return false;
+        }
+        Subscription subscription = mailbox.findSubscription(poll.name());
+        return subscription != null && SubscriptionApplier.checkReader(subscription, poll.owner()) == null;
     }
 
     /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
@@ -229,6 +232,10 @@ public final class OperationEvaluator {
         Subscription subscription = mailbox.findSubscription(poll.name());
         if (subscription == null) {
             return Failures.describeMissingSubscription(mailbox, poll.name());
+        }
+        OperationResult refusal = SubscriptionApplier.checkReader(subscription, poll.owner());
+        if (refusal != null) {
+            return refusal;
         }
         Inbox inbox = mailbox.inbox;
         int maxBytes = Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES);

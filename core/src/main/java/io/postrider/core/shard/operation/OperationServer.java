@@ -55,6 +55,8 @@ public final class OperationServer {
             } else if (group.operation() instanceof Operation.Read) {
                 needsBarrier |= !items.stream().allMatch(evaluator::toleratesStaleState);
                 onStepDone.run();
+            } else if (group.operation() instanceof Operation.OpenChannel open) {
+                new GenerationVerifier(leadership, admission).submitOpening(open, items, onStepDone);
             } else {
                 admission.submitChange(group.operation(), items, onStepDone);
             }

@@ -1,6 +1,7 @@
 package io.postrider.core.shard.term;
 
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
@@ -53,6 +54,16 @@ public final class GrowthControl {
     public @Nullable Failure checkOperation(Mailbox mailbox, Operation operation) {
         if (operation instanceof Operation.OpenChannel open && mailbox.channels.findBySender(open.sender()) == null) {
             return reserveElement(mailbox, "channels", mailbox.channels.asList().size(), CHANNEL_BYTES);
+        }
+        if (operation instanceof Operation.ClaimSequences claim && claim.hashes().length > CHANNEL_BYTES) {
+            Channel channel = mailbox.channels.findById(claim.channelId());
+            int previousBytes = channel == null ? 0 : Channel.measureClaims(channel.claims);
+            String reason = budget.reserveSpace(previousBytes, Math.max(previousBytes, claim.hashes().length));
+            return reason == null
+                    ? null
+                    : new Failure(
+                            ErrorCode.BACKLOG_FULL,
+                            "mailbox '" + mailbox.name + "' cannot store the hashes of this many bodies: " + reason);
         }
         if (operation instanceof Operation.OpenSubscription open && mailbox.findSubscription(open.name()) == null) {
             int count = mailbox.subscriptions.size();

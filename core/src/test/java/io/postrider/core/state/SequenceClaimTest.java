@@ -1,0 +1,82 @@
+package io.postrider.core.state;
+
+import static io.postrider.protocol.rpc.OperationResult.ClaimVerdict.ACCEPTED;
+import static io.postrider.protocol.rpc.OperationResult.ClaimVerdict.DIFFERENT;
+import static io.postrider.protocol.rpc.OperationResult.ClaimVerdict.UNVERIFIABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.OperationResult.Claimed;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class SequenceClaimTest {
+    private ShardFixture shard = new ShardFixture(10);
+    private int generation = 1;
+
+    SequenceClaimTest() {
+        shard.createMailbox(1);
+    }
+
+    @Test
+    void retryMayRegroupTheBodiesOfTheLatestRequest() {
+        claimSequences(1, 11, 12, 13, 14);
+        shard.append(1, 1, 3);
+        assertThat(claimSequences(1, 11, 12)).isEqualTo(new Claimed(ACCEPTED, 3, 0));
+        assertThat(claimSequences(3, 13, 99, 15).verdict()).isEqualTo(DIFFERENT);
+        assertThat(claimSequences(3, 13, 14, 15).verdict()).isEqualTo(ACCEPTED);
+        assertThat(claimSequences(1, 11, 12, 13, 14).verdict()).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void last32RequestsAreVerifiableAfterASnapshot() {
+        for (int sequence = 1; sequence < 80; sequence += 2) {
+            claimSequences(sequence, sequence, sequence + 1);
+            shard.append(1, sequence, 2);
+        }
+        ShardFixture restored = new ShardFixture(10);
+        SnapshotReader reader = new SnapshotReader(restored.state);
+        ShardFixture.drainSnapshot(new SnapshotWriter(shard.state, ShardFixture.CHUNK_BYTES), reader::writeChunk);
+        reader.finish();
+        shard = restored;
+        assertThat(claimSequences(17, 17, 18)).isEqualTo(new Claimed(ACCEPTED, 80, 0));
+        assertThat(claimSequences(17, 17, 99).verdict()).isEqualTo(DIFFERENT);
+        assertThat(claimSequences(15, 15, 16).verdict()).isEqualTo(UNVERIFIABLE);
+    }
+
+    @Test
+    void nextInstanceMayReuseOnlyUnsavedSequences() {
+        claimSequences(1, 11, 12, 13);
+        shard.append(1, 1, 1);
+        generation++;
+        shard.execute(1, new Operation.OpenChannel(createSender()));
+        assertThat(claimSequences(1, 99).verdict()).isEqualTo(DIFFERENT);
+        assertThat(claimSequences(1, 11, 99).verdict()).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void unclaimedSequencesPassOnlyInAChannelOfAnEarlierFormat() {
+        shard.append(1, 1, 3);
+        assertThat(claimSequences(3, 13, 14).verdict()).isEqualTo(UNVERIFIABLE);
+        generation++;
+        shard.execute(1, new Operation.OpenChannel(createSender(), null, null, null));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(claimSequences(3, 13, 14)).isEqualTo(new Claimed(ACCEPTED, 3, 3));
+        }
+    }
+
+    private SenderIdentity createSender() {
+        return new SenderIdentity(SenderIdentity.Kind.NAMED, "device", generation, "");
+    }
+
+    private Claimed claimSequences(long firstSequence, int... hashes) {
+        ByteWriter writer = new ByteWriter();
+        Arrays.stream(hashes).forEach(writer::writeInt);
+        OperationResult result = shard.execute(
+                1, new Operation.ClaimSequences(createSender(), generation, firstSequence, writer.toByteArray()));
+        return (Claimed) result;
+    }
+}

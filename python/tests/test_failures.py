@@ -1,0 +1,183 @@
+"""Tests of forks, interrupts, threads and repeated requests. PythonClientTest provides the cluster."""
+
+import multiprocessing
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+from unittest import mock
+
+import postrider
+from postrider.connection import ConnectionPool
+from test_cluster import ClientTestCase, read_messages
+
+
+def intercept_sends(interceptor: Callable[[Callable[[], Any]], Any]) -> Any:
+    """Passes each POST /v1/messages to `interceptor`, as a function that performs it."""
+    call_once = ConnectionPool.call_once
+
+    def call_intercepted(pool: ConnectionPool, method: str, path: str, *arguments: Any) -> Any:
+        def send_request() -> Any:
+            return call_once(pool, method, path, *arguments)
+
+        return interceptor(send_request) if path == "/v1/messages" else send_request()
+
+    return mock.patch.object(ConnectionPool, "call_once", call_intercepted)
+
+
+def run_forked(function: Callable[[], object]) -> int | None:
+    """Returns the exit status."""
+    child = multiprocessing.get_context("fork").Process(target=function, daemon=True)
+    child.start()
+    child.join(60)
+    return child.exitcode
+
+
+class FailureTest(ClientTestCase):
+    def read_bodies(self, mailbox: str, message_count: int) -> list[Any]:
+        subscription = self.client.open_subscription(mailbox, "reader")
+        return [message.body for message in read_messages(subscription, message_count)]
+
+    def open_backlog(self) -> postrider.Subscription:
+        """Returns a subscription at the start of several pages."""
+        with self.client.open_sender("backlog") as sender:
+            for _ in range(sender.get_last_sequence("python/failure/backlog"), 1500):
+                sender.send("python/failure/backlog", "x" * 1000)
+        return self.client.open_subscription("python/failure/backlog", "reader")
+
+    def test_forked_process_opens_its_own_connection(self) -> None:
+        def open_subscription() -> None:
+            events: list[str] = []
+            sys.addaudithook(lambda event, _: events.append(event))
+            self.client.open_subscription("python/failure/fork", "child")
+            self.assertIn("socket.connect", events)
+
+        self.client.open_subscription("python/failure/fork", "parent")
+        self.assertEqual(run_forked(open_subscription), 0)
+
+    def test_inherited_sender_refuses_messages(self) -> None:
+        def use_sender() -> None:
+            self.assertRaisesRegex(postrider.PostriderError, "fork", sender.send, "python/failure/fork", 1)
+            sender.close()
+
+        with self.client.open_sender("parent") as sender:
+            self.assertEqual(run_forked(use_sender), 0)
+            sender.send("python/failure/fork", 1)
+
+    def test_interrupted_poll_skips_nothing(self) -> None:
+        subscription = self.open_backlog()
+        with mock.patch("postrider.subscription.decode_value", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, subscription.poll, 60)
+        self.assertEqual(subscription.poll(60)[0].sequence, 1)
+
+    def test_reading_and_flushing_need_no_new_thread_at_exit(self) -> None:
+        self.open_backlog()
+        prelude = """
+import postrider, threading
+client = postrider.connect(timeout_seconds=30)
+sender = client.open_sender("exiting")
+def refuse_thread(_):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+threading.Thread.start = refuse_thread
+"""
+        for statement in [
+            "assert client.open_subscription('python/failure/backlog', 'reader').poll(60)",
+            "sender.send('python/failure/fork', 1)",
+        ]:
+            with self.subTest(statement):
+                result = subprocess.run([sys.executable, "-B", "-c", prelude + statement], capture_output=True)
+                self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_send_during_close_is_refused(self) -> None:
+        def flush_and_send() -> None:
+            postrider.Sender.flush(sender)
+            self.assertRaisesRegex(postrider.PostriderError, "closed", sender.send, "python/failure/close", 1)
+
+        sender = self.client.open_sender("closing")
+        with mock.patch.object(sender, "flush", flush_and_send):
+            sender.close()
+
+    def test_interrupted_flush_or_close_keeps_its_errors(self) -> None:
+        def interrupt_main_thread(condition: threading.Condition, timeout: float | None = None) -> bool:
+            if threading.current_thread() is threading.main_thread():
+                raise KeyboardInterrupt
+            return wait(condition, timeout)
+
+        wait = threading.Condition.wait
+        for method in [postrider.Sender.flush, postrider.Sender.close]:
+            sender = self.client.open_sender("interrupted")
+            sender.send("python/failure/missing", 1)
+            sender.get_last_sequence("python/failure/flush")
+            released = threading.Event()
+            with intercept_sends(lambda send_request: released.wait() and send_request()):
+                sender.send("python/failure/flush", 1)
+                with mock.patch.object(threading.Condition, "wait", interrupt_main_thread):
+                    self.assertRaises(KeyboardInterrupt, method, sender)
+                released.set()
+            self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND.*discarded$", sender.close)
+
+    def test_request_that_a_proxy_repeats_succeeds(self) -> None:
+        with intercept_sends(lambda send_request: send_request() and send_request()):
+            with self.client.open_sender("repeated") as sender:
+                sender.send("python/failure/repeat", 1)
+        self.assertEqual(self.read_bodies("python/failure/repeat", 1), [1])
+
+    def test_late_copies_do_not_change_a_subscription(self) -> None:
+        call_once = ConnectionPool.call_once
+        with mock.patch.object(ConnectionPool, "call_once", autospec=True, side_effect=call_once) as recorder:
+            subscription = self.client.open_subscription("python/failure/close", "late")
+            subscription.delete()
+        requests = {call.args[1]: call.args for call in recorder.call_args_list if call.args[2] == "/v1/subscriptions"}
+        call_once(*requests["POST"])
+        self.assertRaisesRegex(postrider.PostriderError, "SUBSCRIPTION_NOT_FOUND", subscription.poll, 5)
+        subscription = self.client.open_subscription("python/failure/close", "late")
+        call_once(*requests["DELETE"])
+        self.assertEqual(subscription.poll(), [])
+
+    def test_late_request_of_a_failed_channel_saves_nothing(self) -> None:
+        def hold_request(send_request: Callable[[], Any]) -> Any:
+            held_requests.append(send_request)
+            raise postrider.PostriderError("INTERNAL", "injected", outcome="unknown")
+
+        held_requests: list[Callable[[], Any]] = []
+        with self.client.open_sender("reopened") as sender:
+            with intercept_sends(hold_request):
+                sender.send("python/failure/reopen", "discarded")
+                self.assertRaisesRegex(postrider.PostriderError, "injected", sender.flush)
+            self.assertEqual(sender.get_last_sequence("python/failure/reopen"), 0)
+            with suppress(postrider.PostriderError):
+                held_requests[0]()
+            sender.send("python/failure/reopen", "confirmed")
+        self.assertEqual(self.read_bodies("python/failure/reopen", 1), ["confirmed"])
+
+    def test_last_sequence_is_read_from_the_mailbox_each_time(self) -> None:
+        mailbox = "python/failure/sequence"
+        with self.client.open_sender("rig") as earlier, self.client.open_sender("rig") as later:
+            self.assertEqual(earlier.get_last_sequence(mailbox), 0)
+            later.send(mailbox, 1)
+            later.flush()
+            self.assertRaisesRegex(postrider.PostriderError, "SENDER_FENCED", earlier.get_last_sequence, mailbox)
+
+    def test_unparsable_body_fails_only_its_mailbox(self) -> None:
+        def hold_request(send_request: Callable[[], Any]) -> Any:
+            held.set()
+            released.wait()
+            return send_request()
+
+        held, released = threading.Event(), threading.Event()
+        with intercept_sends(hold_request), self.client.open_sender("bodies") as sender:
+            sender.send("python/failure/other", 0)
+            held.wait()
+            sender.send("python/failure/body", {"k" * 60_000: 1})
+            sender.send("python/failure/other", 1 << 4096)
+            released.set()
+            self.assertRaisesRegex(postrider.PostriderError, "(?s)failure/body.*discarded$", sender.flush)
+        self.assertEqual(self.read_bodies("python/failure/other", 2), [0, 1 << 4096])
+
+    def test_closed_sender_of_an_operator_releases_its_name(self) -> None:
+        for token in [os.environ["OPERATOR_TOKEN"], os.environ["ISSUED_TOKEN"]]:
+            with postrider.Client([self.client.get_node_url()], token) as client, client.open_sender("rig") as sender:
+                sender.send("python/failure/owner", 1)

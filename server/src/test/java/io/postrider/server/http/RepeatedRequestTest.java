@@ -1,0 +1,132 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.runtime.Role;
+import io.postrider.server.http.TestCluster.Result;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Scanner;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Sends late and repeated copies of the requests that change state. */
+@ExtendWith(TestCluster.Resolver.class)
+class RepeatedRequestTest {
+    private final TestCluster cluster;
+    private String mailbox = "";
+
+    RepeatedRequestTest(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @BeforeEach
+    void createMailbox(TestInfo test) {
+        mailbox = "repeated/" + test.getTestMethod().orElseThrow().getName();
+        cluster.client.createMailbox(mailbox).join();
+    }
+
+    @Test
+    void copiesOfALargeRequestGetTheSameResponse() throws Exception {
+        String channel = openChannel("");
+        String bodies = ("\"" + "x".repeat(1000) + "\",").repeat(299) + "0";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(sendBodies(channel, 1, bodies).text()).isEqualTo("{\"lastSequence\":300}");
+        }
+    }
+
+    @Test
+    void newBodiesUnderSavedSequencesAreRefusedAsAWhole() throws Exception {
+        String channel = openChannel("");
+        sendBodies(channel, 1, "1, 2, 3");
+        for (String bodies : List.of("7", "7, 8", "2, 8, 9")) {
+            Result refusal = sendBodies(channel, 2, bodies);
+            assertThat(refusal.text()).contains("SEQUENCE_CONFLICT", "notApplied", "\"lastSequence\":3");
+            assertThat(refusal.status()).isEqualTo(409);
+        }
+        sendBodies(channel, 4, "4");
+        sendRequest("POST /v1/subscriptions", "");
+        assertThat(pollBodies()).containsExactly("1", "2", "3", "4");
+    }
+
+    @Test
+    void replacementFencesAChannelOfTheSameGenerationOnce() throws Exception {
+        Result first = sendRequest("POST /v1/channels", "");
+        String query = "&generation=" + first.readField("/generation") + "&replacedChannelId="
+                + first.readField("/channelId").asText();
+        String second = openChannel(query);
+        assertThat(openChannel(query)).isEqualTo(second);
+        assertThat(sendBodies(first.readField("/channel").asText(), 1, "1").status())
+                .isEqualTo(410);
+        assertThat(sendBodies(second, 1, "2").status()).isEqualTo(200);
+    }
+
+    @Test
+    void lateCopiesWithASessionIdChangeNoSubscription() throws Exception {
+        String opening = "&sessionId=first&requestSequence=1";
+        String deletion = "&sessionId=second&requestSequence=1";
+        sendRequest("POST /v1/subscriptions", opening);
+        sendRequest("DELETE /v1/subscriptions", deletion);
+        assertThat(sendRequest("POST /v1/subscriptions", opening).status()).isEqualTo(200);
+        assertThat(sendRequest("GET /v1/subscriptions/messages", "").status()).isEqualTo(404);
+
+        sendRequest("POST /v1/subscriptions", "");
+        cluster.client.sendMessage(mailbox, 1).join();
+        assertThat(sendRequest("DELETE /v1/subscriptions", deletion).status()).isEqualTo(200);
+        assertThat(sendRequest("DELETE /v1/subscriptions", opening).status()).isEqualTo(400);
+        assertThat(pollBodies()).containsExactly("1");
+    }
+
+    @Test
+    void deleteThatWasAbandonedInAPausedNodeHasNoEffect() throws Exception {
+        String token = cluster.file.deriveToken(Role.DEVICE);
+        String requestLine = "DELETE /v1/subscriptions?mailbox=" + mailbox + "&name=";
+        try {
+            try (Socket socket = new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    cluster.local.listNodes().get(2).port())) {
+                socket.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                new Scanner(socket.getInputStream(), StandardCharsets.US_ASCII).findWithinHorizon("}", 0);
+                cluster.local.pauseMachine(2);
+                String request = requestLine + "reader HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+                socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            }
+            sendRequest("POST /v1/subscriptions", "");
+            cluster.client.sendMessage(mailbox, 1).join();
+        } finally {
+            cluster.local.resumeMachine(2);
+            cluster.local.waitUntilServing();
+        }
+        // These take the path of the abandoned request, which therefore ends before them.
+        for (int index = 0; index < 20; index++) {
+            assertThat(cluster.sendRequest(2, token, requestLine + "other", "").status())
+                    .isEqualTo(200);
+        }
+        assertThat(pollBodies()).containsExactly("1");
+    }
+
+    private Result sendRequest(String requestLine, String query) throws Exception {
+        String key = "?sender=rig&name=reader&mailbox=" + mailbox;
+        return cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine + key + query, "");
+    }
+
+    private String openChannel(String query) throws Exception {
+        return sendRequest("POST /v1/channels", query).readField("/channel").asText();
+    }
+
+    private List<String> pollBodies() throws Exception {
+        return sendRequest("GET /v1/subscriptions/messages", "&waitMs=20000")
+                .readField("/messages")
+                .findValuesAsText("body");
+    }
+
+    private Result sendBodies(String channel, long firstSequence, String bodies) throws Exception {
+        String requestLine = "POST /v1/messages?channel=" + channel + "&firstSequence=" + firstSequence;
+        return cluster.sendRequest(
+                1, cluster.file.deriveToken(Role.DEVICE), requestLine, "{\"bodies\": [" + bodies + "]}");
+    }
+}
