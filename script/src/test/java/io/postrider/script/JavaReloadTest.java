@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Java handler's result must not depend on when its briefcase is committed and loaded. */
 class JavaReloadTest {
@@ -152,6 +153,41 @@ class JavaReloadTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            Set.of(7L, 8L)                             | Set.of(7L, 8L, 9L)
+            Set.of(7L)                                 | Set.of(7)
+            new TreeSet<>(Set.of(1.0))                 | Set.of(1.0)
+            Collections.unmodifiableList(List.of(1f))  | List.of()
+            List.of(new BigDecimal("1.10"))            | List.of(new BigDecimal("1.1"))
+            """)
+    void copyOfAChangedConstantKeepsItsClassesAndAliases(String before, String after) {
+        String statements = """
+                state.putIfAbsent("first", CODES);
+                state.putIfAbsent("second", CODES);
+                Collection<?> stored = (Collection<?>) state.get("first");
+                state.put("classes", stored.getClass() + " " + stored.iterator().next().getClass() + " " + stored);
+                state.put("isAlias", stored == state.get("second"));""";
+        try (TestGroup group = new TestGroup(defineGroup("static final Object CODES = " + before + ";", statements))) {
+            group.commit(1);
+            String expected = group.getBriefcaseJson();
+            group.replace(defineGroup("static final Object CODES = " + after + ";", statements));
+            group.commit(2);
+            assertThat(group.getBriefcaseJson()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void constantsOfUnlistedClassesAndExtremeInstantsAreRestored() {
+        GroupDefinition definition = defineGroup("""
+                static final List<Object> VALUES = List.of(new java.util.concurrent.ConcurrentHashMap<>(Map.of("k", 1L)),
+                        new LongAdder(), new TreeSet<>(Comparator.comparing(String::length)), Instant.MIN, Instant.MAX);""", """
+                state.putIfAbsent("values", new ArrayList<>(VALUES));
+                List<?> stored = (List<?>) state.get("values");
+                state.put("isIdentical", IntStream.range(0, 5).allMatch(index -> stored.get(index) == VALUES.get(index)));""");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2))).contains("'isIdentical':true");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             final List<Object> seen = new ArrayList<>();           | seen.add(1);             | a run has changed this.seen
             static final int[] COUNTS = {0};                       | COUNTS[0]++;             | a run has changed Check.COUNTS
             static final List<AtomicLong> IDS = List.of(new AtomicLong()); | IDS.get(0).set(1); | a run has changed Check.IDS[0]
@@ -187,6 +223,16 @@ class JavaReloadTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void stateInALibraryObjectFailsTheCommit() {
+        try (TestGroup group = new TestGroup(defineGroup(
+                "static final StringJoiner JOINER = new StringJoiner(\"\");",
+                "state.put(\"count\", JOINER.add(\"x\").length());"))) {
+            assertThat(group.handle(1)).isInstanceOf(TaskResult.Failed.class);
+        }
+    }
+
+    @Test
     void handWrittenCodecRestoresValuesAndMayOmitOnlyTransientFields() {
         String source = """
                 import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.util.*;
@@ -218,7 +264,7 @@ class JavaReloadTest {
         }
     }
 
-    private static GroupDefinition defineGroup(String members, String statements) {
+    static GroupDefinition defineGroup(String members, String statements) {
         return defineSource("""
                 import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.math.*;
                 import java.time.*; import java.util.*; import java.util.concurrent.atomic.*; import java.util.stream.*;

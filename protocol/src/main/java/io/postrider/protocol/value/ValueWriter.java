@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -201,7 +202,8 @@ public class ValueWriter {
             case byte[] bytes -> writeBytes(bytes);
             case TypedArray array ->
                 writeHeader(ValueTag.TYPED_ARRAY, array.type().ordinal()).output.writeBytes(array.content());
-            case Instant instant -> writeDate((double) instant.toEpochMilli());
+            case Instant instant ->
+                writeDate(instant.getEpochSecond() * 1000.0 + instant.get(ChronoField.MILLI_OF_SECOND));
             default -> writeContainer(value, depth + 1);
         }
     }

@@ -5,7 +5,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.value.ObjectShape;
 import io.postrider.protocol.value.ValueMap;
 import io.postrider.protocol.value.ValueReader;
-import io.postrider.protocol.value.Values;
+import io.postrider.protocol.value.ValueType;
 import io.postrider.script.jvm.TypeHint.Kind;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable reader whose {@link #readValue} returns what {@link BriefcaseWriter#writeValue} was given. */
@@ -94,15 +95,8 @@ final class BriefcaseReader extends ValueReader {
                 String[] parts = hint.getText().split(" ", 2);
                 yield Objects.requireNonNull(PARSERS.get(parts[0])).apply(parts[1]);
             }
-            case ALIAS -> {
-                if (objectsByAlias.containsKey(hint.getText())) {
-                    skipValue();
-                } else {
-                    objectsByAlias.put(hint.getText(), readNested());
-                }
-                yield objectsByAlias.get(hint.getText());
-            }
-            case CONSTANT -> readConstant(hint.getText());
+            case ALIAS -> readAlias(hint.getText(), this::readNested);
+            case CONSTANT, HINTED_CONSTANT -> readAlias("constant " + hint.getText(), () -> readConstant(hint));
             case CONTAINER -> {
                 Comparator<Object> comparator = readComparator();
                 yield ContainerType.getByName(hint.getText()).convert().apply(readEntriesOrValue(), comparator);
@@ -118,18 +112,47 @@ final class BriefcaseReader extends ValueReader {
         return value instanceof ValueMap map ? map.entries() : value;
     }
 
+    private @Nullable Object readAlias(String alias, Supplier<@Nullable Object> readFirst) {
+        if (objectsByAlias.containsKey(alias)) {
+            skipValue();
+        } else {
+            objectsByAlias.put(alias, readFirst.get());
+        }
+        return objectsByAlias.get(alias);
+    }
+
     /** After {@code replaceGroup}, a constant that the new code has changed or removed is a copy. */
-    private @Nullable Object readConstant(String path) {
+    private @Nullable Object readConstant(TypeHint hint) {
         int start = getPosition();
-        Object copy = super.readValue();
-        Object constant = constants.findObject(path);
+        int startIndex = hintIndex;
+        boolean hasHints = hint.kind() == Kind.HINTED_CONSTANT;
+        boolean isEntries = peekType() == ValueType.MAP;
+        Object copy = hasHints ? readNested() : super.readValue();
+        Object constant = constants.findObject(hint.getText());
+        if (constant == null) {
+            return copy;
+        }
+        BriefcaseWriter writer = new BriefcaseWriter(constants, getPosition() - start);
         try {
-            byte[] encoded = Values.encode(
-                    copy instanceof ValueMap && constant instanceof Map<?, ?> map ? new ValueMap(map) : constant);
-            return Arrays.equals(encoded, 0, encoded.length, getArray(), start, getPosition()) ? constant : copy;
+            writer.writeObject(constant, isEntries && constant instanceof Map, 0);
         } catch (IllegalArgumentException _) {
             return copy;
         }
+        byte[] encoded = writer.toByteArray();
+        var _ = hasHintBefore(getPosition());
+        boolean isEqual = Arrays.equals(encoded, 0, encoded.length, getArray(), start, getPosition())
+                && (!hasHints
+                        || listClasses(writer.getHints(), 0)
+                                .equals(listClasses(hints.subList(startIndex, hintIndex), start)));
+        return isEqual ? constant : copy;
+    }
+
+    /** Returns the hints that determine classes, with their positions from {@code start}. */
+    private static List<String> listClasses(List<TypeHint> hints, int start) {
+        return hints.stream()
+                .filter(hint -> hint.kind() != Kind.ALIAS && hint.kind() != Kind.HINTED_CONSTANT)
+                .map(hint -> (hint.position() - start) + " " + hint.kind() + " " + hint.getText())
+                .toList();
     }
 
     @SuppressWarnings("unchecked")

@@ -19,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the values that clients read, and records the hints with which {@link BriefcaseReader} restores the objects. */
@@ -30,6 +31,9 @@ final class BriefcaseWriter extends ValueWriter {
 
     private final IdentityHashMap<Object, Occurrence> firstOccurrences = new IdentityHashMap<>(2);
     private int aliasCount;
+    /** Inside a constant, a class that cannot be restored is no error, because the constant's path restores it. */
+    private int constantDepth;
+
     private long nextHeapCheckPosition = HeapGuard.BUDGET.getLargeResultBytes();
 
     private record Occurrence(int position, int hintIndex) {}
@@ -88,14 +92,14 @@ final class BriefcaseWriter extends ValueWriter {
         } else if (value instanceof Instant instant
                 ? instant.getNano() % 1_000_000 != 0 || Math.abs(instant.getEpochSecond()) >= 8_640_000_000_000L
                 : value instanceof Number && !(value instanceof Integer || value instanceof BigInteger)) {
-            hints.add(
-                    new TypeHint(getPosition(), Kind.TEXT, BriefcaseReader.formatText(Objects.requireNonNull(value))));
+            recordHints(() -> hints.add(
+                    new TypeHint(getPosition(), Kind.TEXT, BriefcaseReader.formatText(Objects.requireNonNull(value)))));
         }
         super.writeValue(value);
     }
 
     /** {@code isEntries} says that {@code object} is the map inside a {@link ValueMap}. */
-    private void writeObject(Object object, boolean isEntries, int depth) {
+    void writeObject(Object object, boolean isEntries, int depth) {
         if (depth > Values.MAX_DEPTH) {
             throw new IllegalArgumentException("briefcase is cyclic or its nesting depth exceeds " + Values.MAX_DEPTH);
         }
@@ -103,11 +107,11 @@ final class BriefcaseWriter extends ValueWriter {
         int position = getPosition();
         String constantPath = constants.findPath(object);
         if (constantPath != null) {
-            hints.add(new TypeHint(position, Kind.CONSTANT, constantPath));
-            super.writeValue(isEntries ? new ValueMap((Map<?, ?>) object) : object);
-            return;
+            hints.add(new TypeHint(position, Kind.HINTED_CONSTANT, constantPath));
+            constantDepth++;
+        } else {
+            recordOccurrence(object);
         }
-        recordOccurrence(object);
         if (object instanceof ValueMap map) {
             hints.add(new TypeHint(position, Kind.VALUE_MAP, TypeHint.NO_ARGUMENT));
             writeObject(map.entries(), true, depth);
@@ -116,6 +120,7 @@ final class BriefcaseWriter extends ValueWriter {
         } else {
             writeLeaf(object);
         }
+        constantDepth -= constantPath == null ? 0 : 1;
     }
 
     /** An alias is written as a copy, so that every key and every hand-written reader stays self-contained. */
@@ -134,14 +139,10 @@ final class BriefcaseWriter extends ValueWriter {
     }
 
     private void writeContainer(Object container, boolean isEntries, int depth) {
-        ContainerType type = ContainerType.classify(container);
-        if (type != null) {
-            hints.add(new TypeHint(getPosition(), Kind.CONTAINER, type.name()));
-            if (type.isView()) {
-                writeObject(ContainerType.unwrapView(container), isEntries, depth);
-                return;
-            }
-            recordComparator(container);
+        ContainerType type = recordHints(() -> recordContainerType(container));
+        if (type != null && type.isView()) {
+            writeObject(ContainerType.unwrapView(container), isEntries, depth);
+            return;
         }
         if (container instanceof Collection<?> elements) {
             var _ = elements instanceof Set ? beginSet(elements.size()) : beginArray(elements.size());
@@ -154,6 +155,29 @@ final class BriefcaseWriter extends ValueWriter {
                 }
                 writeNested(value, depth);
             });
+        }
+    }
+
+    private @Nullable ContainerType recordContainerType(Object container) {
+        ContainerType type = ContainerType.classify(container);
+        if (type != null) {
+            hints.add(new TypeHint(getPosition(), Kind.CONTAINER, type.name()));
+            recordComparator(container);
+        }
+        return type;
+    }
+
+    /** Returns the result of {@code recorder}, or null without any hints if it refuses a class inside a constant. */
+    private <T> @Nullable T recordHints(Supplier<@Nullable T> recorder) {
+        int hintCount = hints.size();
+        try {
+            return recorder.get();
+        } catch (IllegalArgumentException refusal) {
+            if (constantDepth == 0) {
+                throw refusal;
+            }
+            hints.subList(hintCount, hints.size()).clear();
+            return null;
         }
     }
 

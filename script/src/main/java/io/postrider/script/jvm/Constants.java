@@ -1,5 +1,6 @@
 package io.postrider.script.jvm;
 
+import io.postrider.protocol.value.ObjectShape;
 import io.postrider.protocol.value.ValueMap;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -24,12 +25,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,8 @@ final class Constants {
             "naturalOrder", Comparator.naturalOrder(),
             "reverseOrder", Comparator.reverseOrder(),
             "caseInsensitiveOrder", String.CASE_INSENSITIVE_ORDER);
+    private static final Set<Class<?>> STATELESS_CLASSES =
+            Set.of(Object.class, Record.class, Pattern.class, ObjectShape.class);
 
     private final HandlerClassLoader loader;
     private final @Nullable Constants parent;
@@ -51,6 +56,8 @@ final class Constants {
     private final Map<String, Object> objectsByPath = new HashMap<>();
     private final Queue<Object> unvisited = new ArrayDeque<>();
     private final List<Snapshot> snapshots = new ArrayList<>();
+
+    private boolean hasUncheckedState;
 
     private record Snapshot(String path, BooleanSupplier isUnchanged) {}
 
@@ -67,6 +74,7 @@ final class Constants {
     Constants(Constants statics, Object instance) {
         loader = statics.loader;
         parent = statics;
+        hasUncheckedState = statics.hasUncheckedState;
         addObject("this", instance);
         visitObjects();
     }
@@ -83,7 +91,12 @@ final class Constants {
         return object != null || parent == null ? object : parent.findObject(path);
     }
 
-    /** Throws if a run has changed a constant. Groups that are loaded afterwards get new classes. */
+    /** Returns whether a field is transient, or has an object whose changes {@link #checkUnchanged} cannot see. */
+    boolean hasUncheckedState() {
+        return hasUncheckedState;
+    }
+
+    /** Throws if a run has changed a constant. All groups of the code then get new classes. */
     void checkUnchanged() {
         if (parent != null) {
             parent.checkUnchanged();
@@ -126,6 +139,7 @@ final class Constants {
     private void visitFields(String path, Class<?> type, @Nullable Object owner) {
         for (Field field : type.getDeclaredFields()) {
             int modifiers = field.getModifiers();
+            hasUncheckedState |= Modifier.isTransient(modifiers) && Modifier.isStatic(modifiers) == (owner == null);
             if (Modifier.isStatic(modifiers) != (owner == null)
                     || Modifier.isTransient(modifiers)
                     || (owner == null && field.isSynthetic())) {
@@ -172,9 +186,21 @@ final class Constants {
                     Object copy = Array.newInstance(object.getClass().getComponentType(), length);
                     System.arraycopy(object, 0, copy, 0, length);
                     snapshots.add(new Snapshot(path, () -> Objects.deepEquals(object, copy)));
+                } else {
+                    hasUncheckedState |= mayHaveHiddenState(object);
                 }
             }
         }
+    }
+
+    private boolean mayHaveHiddenState(Object object) {
+        Class<?> type = object.getClass();
+        while (loader.isOwnClass(type)) {
+            type = type.getSuperclass();
+        }
+        return !STATELESS_CLASSES.contains(type)
+                && !type.getPackageName().startsWith("java.time")
+                && !(type.getClassLoader() == null && (object instanceof Enum || object instanceof Comparator));
     }
 
     private void watchValue(String path, Supplier<Object> readValue) {

@@ -1,9 +1,7 @@
 package io.postrider.script.jvm;
 
-import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.ScriptThread;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -21,27 +19,21 @@ import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the classes of one Java group. It applies {@link DeterminismTransform}, and inserts safepoint polls so that the
+ * Loads the classes of one Java group for one thread. It applies {@link DeterminismTransform}, and inserts safepoint polls so that the
  * watchdog can stop their loops.
  */
 final class HandlerClassLoader extends ClassLoader {
     static final String NAME = "handler";
 
-    private static final int MAX_EXPANDED_JAR_BYTES = 64 << 20;
     private static final ClassDesc SCRIPT_THREAD = ClassDesc.of(ScriptThread.class.getName());
     private static final Set<String> RUNTIME_CLASS_NAMES = Set.of(
             ScriptThread.class.getName(),
@@ -49,49 +41,42 @@ final class HandlerClassLoader extends ClassLoader {
             Scalars.class.getName(),
             NestedArrays.class.getName());
 
-    private final Map<String, byte[]> filesByPath;
+    private final HandlerJar jar;
     private final String handlerClassName;
-    private final AtomicReference<@Nullable Constants> statics = new AtomicReference<>();
-    /** The loader that new groups of this code use. */
-    private final AtomicReference<HandlerClassLoader> current;
+    /** The loaded classes with static state that {@link Constants} does not cover. */
+    private final Set<String> uncheckedClassNames = ConcurrentHashMap.newKeySet();
 
-    /** Throws {@link IllegalArgumentException} if the jar cannot be read. */
-    HandlerClassLoader(String handlerClassName, byte[] jar) {
+    private boolean isValid = true;
+
+    HandlerClassLoader(String handlerClassName, HandlerJar jar) {
         super(NAME, HandlerClassLoader.class.getClassLoader());
-        filesByPath = new HashMap<>();
+        this.jar = jar;
         this.handlerClassName = handlerClassName;
-        current = new AtomicReference<>(this);
-        readJar(jar);
     }
 
-    private HandlerClassLoader(HandlerClassLoader previous) {
-        super(NAME, previous.getParent());
-        filesByPath = previous.filesByPath;
-        handlerClassName = previous.handlerClassName;
-        current = previous.current;
+    boolean isValid() {
+        return isValid;
     }
 
-    HandlerClassLoader getCurrent() {
-        return Objects.requireNonNull(current.get());
-    }
-
-    /** Replaces this loader, whose static fields a run may have changed. */
+    /** Ends the use of this loader, whose static fields a run may have changed. */
     void invalidate() {
-        current.compareAndSet(this, new HandlerClassLoader(this));
+        isValid = false;
     }
 
-    /** Runs the static initializers at the first call. */
+    boolean hasUncheckedState() {
+        return !uncheckedClassNames.isEmpty();
+    }
+
+    /** Runs the static initializers. */
     Constants getStatics() throws ClassNotFoundException {
-        if (statics.get() == null) {
-            SortedSet<String> names = new TreeSet<>();
-            collectUsedClasses(handlerClassName, names);
-            List<Class<?>> classes = new ArrayList<>();
-            for (String name : names) {
-                classes.add(loadClass(name));
-            }
-            statics.compareAndSet(null, new Constants(this, classes));
+        SortedSet<String> names = new TreeSet<>();
+        collectUsedClasses(handlerClassName, names);
+        List<Class<?>> classes = new ArrayList<>();
+        for (String name : names) {
+            classes.add(Class.forName(name, true, this));
         }
-        return Objects.requireNonNull(statics.get());
+        uncheckedClassNames.removeAll(names);
+        return new Constants(this, classes);
     }
 
     /** The group's own classes are in the handler's package or below it. The others are libraries. */
@@ -100,13 +85,13 @@ final class HandlerClassLoader extends ClassLoader {
     }
 
     boolean hasClass(String className) {
-        return filesByPath.containsKey(getClassPath(className));
+        return jar.findClassFile(className) != null;
     }
 
     /** The group's own classes take precedence over the node's libraries, except for the types of the handler API. */
     @Override
     protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        byte[] content = filesByPath.get(getClassPath(name));
+        byte[] content = jar.findClassFile(name);
         if (content == null || name.startsWith("io.postrider.protocol.") || RUNTIME_CLASS_NAMES.contains(name)) {
             return super.loadClass(name, resolve);
         }
@@ -114,6 +99,14 @@ final class HandlerClassLoader extends ClassLoader {
         if (loaded != null) {
             return loaded;
         }
+        if (HandlerJar.hasStaticState(content)) {
+            uncheckedClassNames.add(name);
+        }
+        byte[] instrumented = jar.instrumentedClassesByName.computeIfAbsent(name, _ -> instrumentClass(name, content));
+        return defineClass(name, instrumented, 0, instrumented.length);
+    }
+
+    private byte[] instrumentClass(String name, byte[] content) {
         ClassFile classFile =
                 ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.ofResourceParsing(this)));
         ClassTransform replaceSuperclass = (builder, element) -> {
@@ -124,17 +117,16 @@ final class HandlerClassLoader extends ClassLoader {
                 builder.with(element);
             }
         };
-        byte[] instrumented = classFile.transformClass(
+        return classFile.transformClass(
                 classFile.parse(content),
                 ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(PollInserter::new)
                                 .andThen(new DeterminismTransform(isOwnName(name))))
                         .andThen(replaceSuperclass));
-        return defineClass(name, instrumented, 0, instrumented.length);
     }
 
     @Override
     public @Nullable InputStream getResourceAsStream(String name) {
-        byte[] content = filesByPath.get(name);
+        byte[] content = jar.findFile(name);
         return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
     }
 
@@ -145,29 +137,13 @@ final class HandlerClassLoader extends ClassLoader {
 
     /** Follows member references only: a jar may also hold the client program, which must not be initialized. */
     private void collectUsedClasses(String className, Set<String> names) {
-        byte[] content = filesByPath.get(getClassPath(className));
+        byte[] content = jar.findClassFile(className);
         if (content != null && isOwnName(className) && names.add(className)) {
             for (PoolEntry entry : ClassFile.of().parse(content).constantPool()) {
                 if (entry instanceof MemberRefEntry member) {
                     collectUsedClasses(member.owner().asInternalName().replace('/', '.'), names);
                 }
             }
-        }
-    }
-
-    private void readJar(byte[] jar) {
-        int remainingBytes = MAX_EXPANDED_JAR_BYTES;
-        try (ZipInputStream stream = new ZipInputStream(new ByteArrayInputStream(jar))) {
-            for (ZipEntry entry = stream.getNextEntry(); entry != null; entry = stream.getNextEntry()) {
-                byte[] content = stream.readNBytes(remainingBytes + 1);
-                remainingBytes -= content.length;
-                if (remainingBytes < 0) {
-                    throw new LimitExceededException("jar expands to more than " + MAX_EXPANDED_JAR_BYTES + " bytes");
-                }
-                filesByPath.put(entry.getName(), content);
-            }
-        } catch (IOException exception) {
-            throw new IllegalArgumentException("cannot read the jar: " + exception.getMessage(), exception);
         }
     }
 

@@ -52,6 +52,8 @@ final class JavaContext implements HandlerContext<Object> {
     public ObjectView getParams() {
         byte[] params = LiveGroup.getParams(getGroup().getDefinition());
         if (params != viewedParams) {
+            // The reset throws halfway if the params are no object.
+            viewedParams = null;
             paramsFields.reset(params);
             viewedParams = params;
         }

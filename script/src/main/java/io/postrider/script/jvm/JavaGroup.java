@@ -22,39 +22,48 @@ final class JavaGroup extends LiveGroup {
     final String mailbox;
     Object briefcase = NOT_DECODED;
 
+    private final JavaRuntime runtime;
     private final JavaContext context;
-    private final HandlerGroup<Object> handlers;
-    private final BriefcaseCodec codec;
+    private JavaRuntime.Instance instance;
 
     JavaGroup(
+            JavaRuntime runtime,
             JavaContext context,
-            HandlerGroup<Object> handlers,
-            BriefcaseCodec codec,
+            JavaRuntime.Instance instance,
             String mailbox,
             GroupDefinition definition) {
         super(definition);
+        this.runtime = runtime;
         this.context = context;
-        this.handlers = handlers;
-        this.codec = codec;
+        this.instance = instance;
         this.mailbox = mailbox;
+    }
+
+    @Override
+    protected boolean tryRefreshCode() {
+        if (!instance.loader().isValid() && briefcase == NOT_DECODED) {
+            instance = runtime.getInstance(getDefinition());
+        }
+        return instance.loader().isValid();
     }
 
     @Override
     protected void runMessage(MessageRecord record) {
         RunMonitor monitor = beginRun();
         decodeBriefcase();
-        handlers.onMessage(new JavaMessage(record, context.reader, context.bodyFields), context);
+        instance.handlers().onMessage(new JavaMessage(record, context.reader, context.bodyFields), context);
         monitor.endRun();
     }
 
     @Override
     protected void runEvent(Handler handler, String timerName) {
         RunMonitor monitor = beginRun();
+        HandlerGroup<Object> handlers = instance.handlers();
         switch (handler) {
             case ATTACH ->
                 briefcase = handlers.createBriefcase(
                         context.reader.reset(getParams(getDefinition())).readValue());
-            case REPLACE -> briefcase = codec.decode(getCommitted(), handlers::migrateBriefcase);
+            case REPLACE -> briefcase = instance.codec().decode(getCommitted(), handlers::migrateBriefcase);
             default -> decodeBriefcase();
         }
         switch (handler) {
@@ -75,7 +84,7 @@ final class JavaGroup extends LiveGroup {
         }
         BriefcaseChange previous = getCommitted();
         RunMonitor monitor = beginRun();
-        byte[] stored = codec.encode(briefcase);
+        byte[] stored = instance.codec().encode(briefcase);
         monitor.endRun();
         BriefcaseChange complete = commitComplete(stored);
         return previous instanceof BriefcaseChange.Patch before && complete instanceof BriefcaseChange.Patch after
@@ -108,14 +117,12 @@ final class JavaGroup extends LiveGroup {
 
     private RunMonitor beginRun() {
         context.setGroup(this);
-        RunMonitor monitor = context.runContext.getMonitor();
-        monitor.beginJavaRun();
-        return monitor;
+        return runtime.beginRun(instance);
     }
 
     private void decodeBriefcase() {
         if (briefcase == NOT_DECODED) {
-            briefcase = codec.decode(getCommitted(), handlers::readBriefcase);
+            briefcase = instance.codec().decode(getCommitted(), instance.handlers()::readBriefcase);
         }
     }
 

@@ -9,6 +9,7 @@ import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.RecentCache;
 import io.postrider.script.worker.RunContext;
 import io.postrider.script.worker.RunMonitor;
+import io.postrider.script.worker.RunStoppedError;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
@@ -19,51 +20,102 @@ import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** One thread's runtime for Java groups. */
+/** One thread's runtime for Java groups. It has its own classes, so that no two runs use a static field at once. */
 public final class JavaRuntime implements LanguageRuntime {
     private static final int MAX_FRAME_COUNT = 10;
 
-    private final RecentCache<String, HandlerClassLoader> loadersByCodeHash;
+    private final RecentCache<String, HandlerJar> jarsByCodeHash;
     private final BiConsumer<String, byte[]> jarListener;
     private final JavaContext context;
     private final RunMonitor monitor;
     /** An entry lasts while a shard or a slot refers to its definition. */
-    private final Map<GroupDefinition, Instance> instances = new WeakHashMap<>();
+    private final Map<GroupDefinition, LoadedCode> codesByDefinition = new WeakHashMap<>();
 
-    private final RecentCache<HandlerClassLoader, Instance> instancesByLoader = new RecentCache<>(16);
+    private final RecentCache<String, LoadedCode> codesByHash = new RecentCache<>(32);
+    private @Nullable Instance runningInstance;
 
-    private record Instance(HandlerClassLoader loader, HandlerGroup<Object> handlers, BriefcaseCodec codec) {}
+    record Instance(
+            HandlerClassLoader loader,
+            HandlerGroup<Object> handlers,
+            Constants constants,
+            BriefcaseCodec codec,
+            InitializationBudget budget)
+            implements RunMonitor.SliceExtension {
+        @Override
+        public boolean tryExtendSlice(long durationNs) {
+            return hasUncheckedState() && budget.tryCharge(durationNs);
+        }
+
+        /** Returns whether a run can change state that neither a rollback nor the check of constants covers. */
+        boolean hasUncheckedState() {
+            return constants.hasUncheckedState() || loader.hasUncheckedState();
+        }
+    }
+
+    private static final class LoadedCode {
+        final InitializationBudget budget = new InitializationBudget();
+
+        @Nullable
+        Instance instance;
+    }
 
     private JavaRuntime(
-            RecentCache<String, HandlerClassLoader> loadersByCodeHash,
+            RecentCache<String, HandlerJar> jarsByCodeHash,
             BiConsumer<String, byte[]> jarListener,
             Limits limits,
             RunContext runContext) {
         this.jarListener = jarListener;
-        this.loadersByCodeHash = loadersByCodeHash;
+        this.jarsByCodeHash = jarsByCodeHash;
         context = new JavaContext(runContext, limits);
         monitor = runContext.getMonitor();
     }
 
-    /** Returns a factory of runtimes that share their loaded classes. {@code jarListener} gets the code hash and jar of each compiled source. */
+    /** Returns a factory of runtimes that share their jars. {@code jarListener} gets the code hash and jar of each compiled source. */
     public static Function<RunContext, JavaRuntime> createFactory(
             Limits limits, BiConsumer<String, byte[]> jarListener) {
-        RecentCache<String, HandlerClassLoader> loadersByCodeHash = new RecentCache<>(32);
-        return runContext -> new JavaRuntime(loadersByCodeHash, jarListener, limits, runContext);
+        RecentCache<String, HandlerJar> jarsByCodeHash = new RecentCache<>(32);
+        return runContext -> new JavaRuntime(jarsByCodeHash, jarListener, limits, runContext);
     }
 
     @Override
     public LiveGroup createGroup(String mailbox, GroupDefinition definition) {
-        Instance instance = instances.get(definition);
-        if (instance == null || instance.loader != instance.loader.getCurrent()) {
-            HandlerClassLoader loader = loadersByCodeHash
-                    .get(definition.codeHash(), () -> createLoader(definition))
-                    .getCurrent();
-            instance = instancesByLoader.get(loader, () -> instantiateGroup(loader, definition));
-            instances.put(definition, instance);
+        return new JavaGroup(this, context, getInstance(definition), mailbox, definition);
+    }
+
+    /** These errors can unwind any statement, so code that is correct in plain Java may have left a cache half built. */
+    @Override
+    public void abortRun(Throwable failure) {
+        if (runningInstance != null
+                && runningInstance.hasUncheckedState()
+                && (failure instanceof RunStoppedError
+                        || failure instanceof VirtualMachineError
+                        || failure instanceof LinkageError)) {
+            runningInstance.loader.invalidate();
         }
-        return new JavaGroup(context, instance.handlers, instance.codec, mailbox, definition);
+        runningInstance = null;
+    }
+
+    RunMonitor beginRun(Instance instance) {
+        runningInstance = instance;
+        monitor.beginJavaRun(instance);
+        return monitor;
+    }
+
+    Instance getInstance(GroupDefinition definition) {
+        LoadedCode code = codesByDefinition.computeIfAbsent(
+                definition, _ -> codesByHash.get(definition.codeHash(), LoadedCode::new));
+        if (code.instance == null || !code.instance.loader.isValid()) {
+            // Its caches may be what filled the heap.
+            code.instance = null;
+            runningInstance = null;
+            code.budget.renewBudget();
+            HandlerJar jar = jarsByCodeHash.get(definition.codeHash(), () -> createJar(definition));
+            code.instance = instantiateGroup(
+                    new HandlerClassLoader(definition.code().className(), jar), definition, code.budget);
+        }
+        return code.instance;
     }
 
     @Override
@@ -80,18 +132,19 @@ public final class JavaRuntime implements LanguageRuntime {
                 .collect(Collectors.joining("\n"));
     }
 
-    private HandlerClassLoader createLoader(GroupDefinition definition) {
+    private HandlerJar createJar(GroupDefinition definition) {
         GroupCode code = definition.code();
         byte[] jar = code.content();
         if (code.language() == GroupCode.Language.JAVA_SOURCE) {
             jar = SourceCompiler.compileSource(code.className(), new String(code.content(), StandardCharsets.UTF_8));
             jarListener.accept(definition.codeHash(), jar);
         }
-        return new HandlerClassLoader(code.className(), jar);
+        return new HandlerJar(jar);
     }
 
     @SuppressWarnings("unchecked")
-    private Instance instantiateGroup(HandlerClassLoader loader, GroupDefinition definition) {
+    private Instance instantiateGroup(
+            HandlerClassLoader loader, GroupDefinition definition, InitializationBudget budget) {
         String className = definition.code().className();
         String subject = "class '" + className + "' of group '" + definition.name() + "'";
         if (!loader.hasClass(className)) {
@@ -100,13 +153,15 @@ public final class JavaRuntime implements LanguageRuntime {
         try {
             Class<?> type = loader.loadClass(className);
             checkClass(subject, type);
-            monitor.beginJavaRun();
+            monitor.setTimeoutMs(Math.max(definition.timeoutMs(), context.limits.handlerTimeoutMs()));
+            monitor.beginJavaRun(budget::tryCharge);
             Constants statics = loader.getStatics();
             HandlerGroup<Object> handlers =
                     (HandlerGroup<Object>) type.getConstructor().newInstance();
             Constants constants = new Constants(statics, handlers);
             monitor.endRun();
-            return new Instance(loader, handlers, new BriefcaseCodec(handlers, loader, constants, context));
+            return new Instance(
+                    loader, handlers, constants, new BriefcaseCodec(handlers, loader, constants, context), budget);
         } catch (InvocationTargetException | ExceptionInInitializerError failure) {
             throw new IllegalArgumentException(subject + " failed to initialize: " + failure.getCause(), failure);
         } catch (ReflectiveOperationException exception) {

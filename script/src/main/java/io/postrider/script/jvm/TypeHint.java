@@ -28,14 +28,16 @@ record TypeHint(int position, Kind kind, byte[] argument) {
         TEXT,
         /** All values with this argument are one object. */
         ALIAS,
-        /** The argument is a path in {@link Constants}. */
+        /** Like {@code HINTED_CONSTANT}, from format 2, where the content has no hints. */
         CONSTANT,
         /** The argument is the name of a {@link ContainerType}. */
         CONTAINER,
         /** Follows {@code CONTAINER}. The argument is the comparator's path in {@link Constants}. */
         COMPARATOR,
         /** The following hints describe the entries of a {@code ValueMap}. */
-        VALUE_MAP
+        VALUE_MAP,
+        /** The argument is a path in {@link Constants}. The following hints describe the content. */
+        HINTED_CONSTANT
     }
 
     TypeHint(int position, Kind kind, String argument) {

@@ -40,6 +40,11 @@ enum WorkerKind {
             long heapMib = isDedicated ? Math.min(nodeHeapMib, 8L * (limits.maxBriefcaseBytes() >> 20)) : nodeHeapMib;
             return List.of(
                     "-Xms64m",
+                    // A mailbox must format and compare text alike on every machine.
+                    "-Duser.language=en",
+                    "-Duser.country=US",
+                    "-Duser.script=",
+                    "-Duser.variant=",
                     "-Xmx" + Math.max(MIN_JAVA_HEAP_MIB, heapMib) + "m",
                     "-XX:ActiveProcessorCount=" + coreCount,
                     coreCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC",

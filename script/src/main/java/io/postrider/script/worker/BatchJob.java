@@ -203,6 +203,11 @@ public final class BatchJob implements Job {
         } else {
             int startTick = workspace.getWatchdog().getTickCount();
             try {
+                if (!group.tryRefreshCode()) {
+                    workspace.unloadGroup(slot);
+                    batch.results.add(new TaskResult.Evicted(taskIndex));
+                    return;
+                }
                 SlowCodeDetector detector = workspace.slowCodeDetector;
                 detector.beginTask(group.getDefinition());
                 runTask(workspace, task, group);

@@ -7,6 +7,9 @@ public interface LanguageRuntime {
     /** Returns a group without a live briefcase. Throws {@link IllegalArgumentException} if the code is refused. */
     LiveGroup createGroup(String mailbox, GroupDefinition definition);
 
+    /** Discards the state that the last run may have left inconsistent when it threw {@code failure}. */
+    void abortRun(Throwable failure);
+
     /** Returns the frames of {@code failure} that belong to the code of {@code definition}, one per line. */
     String formatStack(Throwable failure, GroupDefinition definition);
 }

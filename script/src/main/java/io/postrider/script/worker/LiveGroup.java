@@ -39,6 +39,9 @@ public abstract class LiveGroup {
         return Objects.requireNonNullElse(definition.params(), EMPTY_OBJECT);
     }
 
+    /** Loads the code again if it was discarded. Returns false if the live briefcase belongs to the discarded code. */
+    protected abstract boolean tryRefreshCode();
+
     protected abstract void runMessage(MessageRecord message);
 
     /** Runs any handler except {@code MESSAGE}. */

@@ -89,7 +89,8 @@ final class LongRun {
         } else if (preemptive
                 && (allocatedBytes > PREEMPTION_BYTES
                         || elapsedNs - Math.min(classLoadingNs, PREEMPTION_NS)
-                                > (isProbe ? Watchdog.PROBE_NS : PREEMPTION_NS))) {
+                                > (isProbe ? Watchdog.PROBE_NS : PREEMPTION_NS))
+                && !monitor.getExtension().tryExtendSlice(chargeNs)) {
             stopRun("run exceeded its time slice", true);
         }
     }

@@ -1,5 +1,6 @@
 package io.postrider.script.worker;
 
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,15 @@ public final class RunMonitor {
     /** Published by the next write of {@link #runId}. */
     private int timeoutMs;
 
+    /** Published like {@link #timeoutMs}. */
+    private SliceExtension extension = _ -> false;
+
     private volatile @Nullable StopRequest stopRequest;
+
+    /** Can postpone a preemption. It is called on the watchdog's thread. */
+    public interface SliceExtension {
+        boolean tryExtendSlice(long durationNs);
+    }
 
     private record StopRequest(long runId, String reason, boolean preemption) {}
 
@@ -31,7 +40,8 @@ public final class RunMonitor {
         this.timeoutMs = timeoutMs;
     }
 
-    public void beginJavaRun() {
+    public void beginJavaRun(SliceExtension extension) {
+        this.extension = extension;
         advanceRunId(RUNNING);
     }
 
@@ -56,6 +66,10 @@ public final class RunMonitor {
     RunStoppedError finishRun() {
         long finishedRunId = runId.getPlain();
         advanceRunId(0);
+        // Without it, this thread can miss a stop request while requestStop still sees the run.
+        VarHandle.fullFence();
+        // The run's own code may have set the flag.
+        Thread.interrupted();
         return stopRequest == null ? null : takeStopRequest(finishedRunId);
     }
 
@@ -67,6 +81,10 @@ public final class RunMonitor {
 
     int getTimeoutMs() {
         return timeoutMs;
+    }
+
+    SliceExtension getExtension() {
+        return extension;
     }
 
     ScriptThread getThread() {

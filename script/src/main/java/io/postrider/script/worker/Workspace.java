@@ -47,18 +47,12 @@ public final class Workspace implements AutoCloseable {
         }
     }
 
-    LiveGroup createGroup(String mailbox, GroupDefinition definition) {
-        context.getMonitor()
-                .setTimeoutMs(Math.max(definition.timeoutMs(), services.limits().handlerTimeoutMs()));
-        return java.createGroup(mailbox, definition);
-    }
-
     LiveGroup loadGroup(WorkBatch.Load load) {
         if (load.slot() >= slots.length) {
             slots = Arrays.copyOf(slots, Math.max(load.slot() + 1, slots.length * 2));
         }
         slots[load.slot()] = null;
-        LiveGroup group = createGroup(load.mailbox(), load.definition());
+        LiveGroup group = java.createGroup(load.mailbox(), load.definition());
         group.setCommitted(load.briefcase());
         slots[load.slot()] = group;
         return group;
@@ -74,6 +68,7 @@ public final class Workspace implements AutoCloseable {
         if (context.getMonitor().getThread().isAbandoned()) {
             throw new IllegalStateException("thread was abandoned", failure);
         }
+        java.abortRun(stop == null ? failure : stop);
         if (stop == null || failure instanceof RunStoppedError) {
             return failure;
         }

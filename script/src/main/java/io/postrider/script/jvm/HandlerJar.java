@@ -1,0 +1,61 @@
+package io.postrider.script.jvm;
+
+import io.postrider.script.worker.LimitExceededException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one Java group, which all of its class loaders in a process share. */
+final class HandlerJar {
+    private static final int MAX_EXPANDED_BYTES = 64 << 20;
+
+    final Map<String, byte[]> instrumentedClassesByName = new ConcurrentHashMap<>();
+
+    private final Map<String, byte[]> filesByPath = new HashMap<>();
+
+    /** Throws {@link IllegalArgumentException} if the jar cannot be read. */
+    HandlerJar(byte[] jar) {
+        int remainingBytes = MAX_EXPANDED_BYTES;
+        try (ZipInputStream stream = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = stream.getNextEntry(); entry != null; entry = stream.getNextEntry()) {
+                byte[] content = stream.readNBytes(remainingBytes + 1);
+                remainingBytes -= content.length;
+                if (remainingBytes < 0) {
+                    throw new LimitExceededException("jar expands to more than " + MAX_EXPANDED_BYTES + " bytes");
+                }
+                filesByPath.put(entry.getName(), content);
+            }
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("cannot read the jar: " + exception.getMessage(), exception);
+        }
+    }
+
+    byte @Nullable [] findFile(String path) {
+        return filesByPath.get(path);
+    }
+
+    byte @Nullable [] findClassFile(String className) {
+        return findFile(HandlerClassLoader.getClassPath(className));
+    }
+
+    /** Returns whether the class has a static initializer, or a static field that is no compile-time constant. */
+    static boolean hasStaticState(byte[] classFile) {
+        ClassModel model = ClassFile.of().parse(classFile);
+        return model.methods().stream()
+                        .anyMatch(method -> method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME))
+                || model.fields().stream()
+                        .anyMatch(field -> field.flags().has(AccessFlag.STATIC)
+                                && field.findAttribute(Attributes.constantValue())
+                                        .isEmpty());
+    }
+}
