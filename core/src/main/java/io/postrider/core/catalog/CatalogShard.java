@@ -212,15 +212,10 @@ public final class CatalogShard implements ShardService {
         }
     }
 
+    /** Accepts unlisted ids too, because a token stays valid when a restore or a forced recovery loses its entry. */
     private void revokeTokens(ClusterRequest.RevokeTokens request, Consumer<Response> responder) {
-        Failure refusal = state.getTokens().checkRevocation(request.tokenIds());
         AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
-        if (refusal != null) {
-            responder.accept(refusal);
-        } else {
-            enqueueUpdate(
-                    request, () -> new RevocationRollout(context.loop(), state, termPublisher, responder).start());
-        }
+        enqueueUpdate(request, () -> new RevocationRollout(context.loop(), state, termPublisher, responder).start());
     }
 
     private void putRebalancing(ClusterRequest.PutRebalancing request, Consumer<Response> responder) {

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -51,18 +50,6 @@ final class TokenTable {
                 : new Failure(
                         ErrorCode.LIMIT_EXCEEDED,
                         "the cluster would have " + count + " valid tokens; the limit is " + MAX_TOKEN_COUNT);
-    }
-
-    @Nullable
-    Failure checkRevocation(List<Long> tokenIds) {
-        for (long tokenId : tokenIds) {
-            if (!tokens.containsKey(tokenId) && !revokedIds.contains(tokenId)) {
-                return new Failure(
-                        ErrorCode.NO_MATCH,
-                        "no token has the id " + HexFormat.of().toHexDigits(tokenId));
-            }
-        }
-        return null;
     }
 
     void addToken(DeviceToken token) {

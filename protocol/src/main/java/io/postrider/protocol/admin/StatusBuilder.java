@@ -197,6 +197,8 @@ final class StatusBuilder {
                     .anyMatch(replica ->
                             replica.nodeId() == voterId && replica.report().isLagging())) {
                 causes.add(describeNode(voterId) + " has not caught up");
+            } else if (leader.colocatedIds().contains(voterId)) {
+                causes.add(describeNode(voterId) + " shares its failure domain with another replica");
             }
         }
         int liveCount = leader.voterIds().size() - causes.size();

@@ -42,6 +42,7 @@ public record NodeReport(
      * @param waitReason why the replica is recovering or has no leader
      * @param isDelegate whether it leads at the request of the preferred node, whose machine is busy
      * @param digests if the shard has diverged, the replica's last digests before it stopped
+     * @param colocatedIds on the leader, the members whose failure domain has another voter
      */
     public record ReplicaReport(
             int shardId,
@@ -56,5 +57,6 @@ public record NodeReport(
             @Nullable String waitReason,
             boolean isLagging,
             boolean isDelegate,
-            List<StateDigest> digests) {}
+            List<StateDigest> digests,
+            List<Long> colocatedIds) {}
 }

@@ -11,8 +11,11 @@ public enum FailureDomain {
 
     /** Returns whether one failure can stop both nodes. */
     public boolean isShared(NodeInfo first, NodeInfo second) {
-        return first.machine().equals(second.machine())
-                || (this == SITE && first.site().equals(second.site()));
+        return isShared(first.machine(), first.site(), second.machine(), second.site());
+    }
+
+    public boolean isShared(String firstMachine, String firstSite, String secondMachine, String secondSite) {
+        return firstMachine.equals(secondMachine) || (this == SITE && firstSite.equals(secondSite));
     }
 
     public boolean isIndependent(NodeInfo node, List<NodeInfo> others) {

@@ -44,6 +44,7 @@ public record ReplicaStatus(
      * @param delay how late it acknowledges entries, beyond {@code baseRoundTripMs}
      * @param isCaughtUp whether it responds, is not recovering and has applied what was committed a moment ago
      * @param cpuPercent the load of its machine
+     * @param isColocated whether it now shares its failure domain with the leader or with an earlier voter
      */
     public record Follower(
             NodeInfo node,
@@ -53,5 +54,6 @@ public record ReplicaStatus(
             int baseRoundTripMs,
             Delay delay,
             boolean isCaughtUp,
-            int cpuPercent) {}
+            int cpuPercent,
+            boolean isColocated) {}
 }

@@ -61,6 +61,11 @@ public final class DiskQueue {
         submitUpdate(cleanup, () -> {}, () -> {});
     }
 
+    /** Stops the node. */
+    public void reportFatalError(IOException cause) {
+        reportOutcome(() -> onFatalError.accept(cause));
+    }
+
     /** Suppresses all further callbacks. Submitted work still runs. */
     public void close() {
         isClosed = true;

@@ -20,7 +20,7 @@ public record MetadataFile(Disk disk, String name) {
         try (DiskFile file = disk.openFile(name)) {
             byte[] bytes = file.read(0, Math.toIntExact(file.getSize()));
             if (bytes.length < HEADER_BYTES || LittleEndian.getInt(bytes, 0) != computeChecksum(bytes)) {
-                throw new IOException("file " + name + " is damaged: its checksum does not match");
+                throw new DamagedFileException("file " + name + " is damaged: its checksum does not match");
             }
             int version = LittleEndian.getInt(bytes, 4);
             if (version < 1 || version > FORMAT_VERSION) {

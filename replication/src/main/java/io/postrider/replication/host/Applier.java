@@ -3,12 +3,14 @@ package io.postrider.replication.host;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.disk.DamagedFileException;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.snapshot.SnapshotReader;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.RecordType;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.store.SnapshotInfo;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +44,7 @@ final class Applier {
 
     private record Read(long index, Runnable callback) {}
 
-    /** {@code onDamage} runs if the snapshot or an entry that is not yet applied cannot be read. */
+    /** {@code onDamage} runs if the snapshot or an entry that is not yet applied is damaged. */
     Applier(ReplicaContext context, StateMachine stateMachine, Runnable onProgress, Runnable onDamage) {
         this.context = context;
         this.stateMachine = stateMachine;
@@ -110,7 +112,21 @@ final class Applier {
             sink.finish();
             scheduleBatch();
         };
-        restore = new SnapshotReader(context, snapshot, sink::writeChunk, onEnd, onDamage);
+        restore = new SnapshotReader(context, snapshot, sink::writeChunk, onEnd, this::onReadFailure);
+    }
+
+    /** After any other error the files may be intact, and the last good copy. */
+    private void onReadFailure(IOException cause) {
+        if (cause instanceof DamagedFileException) {
+            onDamage.run();
+        } else if (!isClosed) {
+            context.store()
+                    .getBulkQueue()
+                    .reportFatalError(new IOException(
+                            "cannot read the data of shard " + log.getShardId() + " in "
+                                    + context.environment().disk() + ": " + cause.getMessage(),
+                            cause));
+        }
     }
 
     /** Each batch is a task of its own, so that a long catch-up does not block the loop. */
@@ -163,7 +179,7 @@ final class Applier {
                             log.getCommitIndex(),
                             4 * context.getSettings().frameBytes(),
                             this::onEntriesLoaded,
-                            _ -> onDamage.run());
+                            (cause, _) -> onReadFailure(cause));
         } else {
             applyBatch(entries);
         }

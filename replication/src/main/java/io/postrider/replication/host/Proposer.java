@@ -200,11 +200,19 @@ final class Proposer {
     }
 
     private boolean changeMembership(Membership membership) {
-        if (isChangeInProgress()) {
+        if (isChangeInProgress() || !spansFailureDomains(membership)) {
             return false;
         }
         consensus.appendEntry(RecordType.MEMBERSHIP, EntryIndex.MEMBERSHIP_CODEC.encode(membership));
         return true;
+    }
+
+    /** Several voters in one failure domain could not even commit their own membership. */
+    private boolean spansFailureDomains(Membership membership) {
+        return membership.voters().size() == 1
+                || consensus.listFollowers().stream()
+                        .anyMatch(follower ->
+                                follower.getNode().isIn(membership.voters()) && !follower.isInLeaderDomain());
     }
 
     private @Nullable FollowerHealth findFollower(long nodeId) {

@@ -4,6 +4,7 @@ import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
@@ -142,6 +143,13 @@ final class ShardReplica implements ConsensusListener {
         if (waitReason != null && context.store().isDiskFull()) {
             waitReason += "; this node's disk is full, and a vote needs space";
         }
+        List<FollowerHealth> voters = listFollowers().stream()
+                .filter(follower -> follower.isVoter() && follower.isResponsive())
+                .toList();
+        if (!voters.isEmpty() && voters.stream().allMatch(FollowerHealth::isInLeaderDomain)) {
+            waitReason =
+                    "all reachable voters are in one failure domain: start one of them in another, or bring a missing one back";
+        }
         if (log.hasDiverged()) {
             waitReason = DIVERGENCE_REASON;
         }
@@ -155,7 +163,9 @@ final class ShardReplica implements ConsensusListener {
                 applier.getAppliedIndex(),
                 recovery == null ? waitReason : recovery.describeWait(),
                 lag.isLagging(),
-                listFollowers().stream().map(FollowerHealth::getStatus).toList(),
+                listFollowers().stream()
+                        .map(follower -> follower.getStatus(voters))
+                        .toList(),
                 log.getDivergedDigests());
     }
 
@@ -335,11 +345,14 @@ final class ShardReplica implements ConsensusListener {
 
     @Override
     public Message.Health getHealth() {
+        NodeInfo node = context.environment().node();
         return new Message.Health(
                 applier.getAppliedIndex(),
                 !log.isDurablyRecovered(),
                 context.store().isDiskFull(),
-                context.environment().cpuPercent().getAsInt());
+                context.environment().cpuPercent().getAsInt(),
+                node.machine(),
+                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "");
     }
 
     @Override

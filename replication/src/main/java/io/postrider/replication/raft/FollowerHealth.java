@@ -5,6 +5,7 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,25 @@ public final class FollowerHealth {
         return Memberships.isVoter(context.log().getEffectiveMembership(), node.id());
     }
 
+    /** Goes by the member's last report, because its directory may have moved since it joined the shard. */
+    public boolean isInLeaderDomain() {
+        NodeInfo leader = context.environment().node();
+        return isInDomain(leader.machine(), leader.site());
+    }
+
+    private boolean isInDomain(String machine, String site) {
+        return reported != null
+                && context.getFailureDomain().isShared(reported.machine(), reported.site(), machine, site);
+    }
+
+    private boolean isColocated(List<FollowerHealth> voters) {
+        return isInLeaderDomain()
+                || voters.stream()
+                        .takeWhile(voter -> voter != this)
+                        .anyMatch(voter ->
+                                voter.reported != null && isInDomain(voter.reported.machine(), voter.reported.site()));
+    }
+
     public boolean isDiskFull() {
         return reported != null && reported.isDiskFull();
     }
@@ -180,7 +200,8 @@ public final class FollowerHealth {
                 : TimeUnit.NANOSECONDS.toMillis(Math.min(nowNanos - oldest.timeNanos(), nowNanos - progressNanos));
     }
 
-    public ReplicaStatus.Follower getStatus() {
+    /** {@code voters} are the responsive voters other than the leader. */
+    public ReplicaStatus.Follower getStatus(List<FollowerHealth> voters) {
         long silenceMs = TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - responseNanos);
 
         return new ReplicaStatus.Follower(
@@ -191,6 +212,7 @@ public final class FollowerHealth {
                 getBaseRoundTripMs(),
                 delays.getDelay(),
                 isCaughtUp(),
-                getCpuPercent());
+                getCpuPercent(),
+                isColocated(voters));
     }
 }

@@ -241,6 +241,8 @@ final class LeaderRole {
     /** Only one of two followers gets each entry at once. */
     private void sendOrDeferEntries(Replicator replicator) {
         boolean isNeededForQuorum = replicators.size() != 2
+                || followers.getFirst().isInLeaderDomain()
+                || followers.getLast().isInLeaderDomain()
                 || promptFollower.includesNode(replicator.getHealth().getNode().id());
         if (isNeededForQuorum || !replicator.canDeferEntries()) {
             replicator.sendNewEntries();
@@ -256,18 +258,25 @@ final class LeaderRole {
         }
     }
 
-    /** Returns the highest value that enough other voters have reached to form a quorum with this leader. */
+    /** Returns the highest value that enough other voters have reached to form a quorum with this leader, in two failure domains. */
     private long findQuorumValue(ToLongFunction<Replicator> getValue) {
+        long otherDomainValue = 0;
         int voterCount = 0;
         voterValues[voterCount++] = Long.MAX_VALUE;
         for (Replicator replicator : replicators) {
             if (replicator.getHealth().isVoter()) {
-                voterValues[voterCount++] = getValue.applyAsLong(replicator);
+                long voterValue = getValue.applyAsLong(replicator);
+                voterValues[voterCount++] = voterValue;
+                if (!replicator.getHealth().isInLeaderDomain()) {
+                    otherDomainValue = Math.max(otherDomainValue, voterValue);
+                }
             }
         }
         Arrays.sort(voterValues, 0, voterCount);
         long value = voterValues[voterCount - Memberships.getQuorumSize(log.getEffectiveMembership())];
-        return jointPeer == null ? value : Math.max(value, getValue.applyAsLong(jointPeer));
+        value = jointPeer == null ? value : Math.max(value, getValue.applyAsLong(jointPeer));
+        // Only a forced recovery leaves a single voter.
+        return voterCount == 1 ? value : Math.min(value, otherDomainValue);
     }
 
     private @Nullable Replicator findReplicator(long nodeId) {

@@ -87,7 +87,12 @@ final class Replicator {
             List<LogRecord> entries = cache.getEntries(sentIndex + 1, index.getLastIndex(), frameBytes);
             if (entries.isEmpty()) {
                 isLoading = true;
-                cache.loadEntries(sentIndex + 1, index.getLastIndex(), frameBytes, this::onLoaded, this::onDamage);
+                cache.loadEntries(
+                        sentIndex + 1,
+                        index.getLastIndex(),
+                        frameBytes,
+                        this::onLoaded,
+                        (_, lastIndex) -> onDamage(lastIndex));
             } else {
                 sendEntries(entries);
             }

@@ -48,7 +48,8 @@ final class Relocation implements Cancellable {
         while (start.index() + records.size() < end.index()) {
             long nextIndex = start.index() + records.size() + 1;
             if (!records.addAll(log.getCache().getEntries(nextIndex, end.index(), batchBytes))) {
-                log.getCache().loadEntries(nextIndex, end.index(), batchBytes, this::collectEntries, _ -> cancel());
+                log.getCache()
+                        .loadEntries(nextIndex, end.index(), batchBytes, this::collectEntries, (_, _) -> cancel());
                 return;
             }
         }

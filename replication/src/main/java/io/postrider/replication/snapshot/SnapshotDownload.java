@@ -123,7 +123,7 @@ public final class SnapshotDownload implements Cancellable {
 
     private void verifyCopy() {
         if (!isFinished) {
-            verification = new SnapshotReader(context, copy, _ -> {}, this::onVerified, () -> {
+            verification = new SnapshotReader(context, copy, _ -> {}, this::onVerified, _ -> {
                 context.send(source, new Message.SnapshotDamaged(sourceFileId));
                 cancel();
             });

@@ -1,6 +1,7 @@
 package io.postrider.replication.snapshot;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.disk.DamagedFileException;
 import io.postrider.replication.disk.Disk;
 import io.postrider.replication.disk.DiskFile;
 import io.postrider.replication.disk.DiskQueue;
@@ -55,7 +56,7 @@ final class SnapshotFile {
     LogRecord readChunk(long salt, long position) throws IOException {
         LogRecord chunk = new RecordReader(open(), salt, 0).readRecord(position);
         if (chunk == null || chunk.type() != RecordType.SNAPSHOT_CHUNK) {
-            throw new IOException("file " + name + " is damaged at position " + position);
+            throw new DamagedFileException("file " + name + " is damaged at position " + position);
         }
         return chunk;
     }

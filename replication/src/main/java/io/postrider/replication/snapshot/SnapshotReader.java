@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.store.SnapshotInfo;
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,17 +18,21 @@ public final class SnapshotReader implements Cancellable {
     private final SnapshotFile file;
     private final Consumer<Slice> onChunk;
     private final Runnable onEnd;
-    private final Runnable onDamage;
+    private final Consumer<IOException> onFailure;
     private boolean isClosed;
 
-    /** Starts reading. Unless cancelled, it finally calls either {@code onEnd} or {@code onDamage}. */
+    /** Starts reading. Unless cancelled, it finally calls either {@code onEnd} or {@code onFailure}. */
     public SnapshotReader(
-            ReplicaContext context, SnapshotInfo snapshot, Consumer<Slice> onChunk, Runnable onEnd, Runnable onDamage) {
+            ReplicaContext context,
+            SnapshotInfo snapshot,
+            Consumer<Slice> onChunk,
+            Runnable onEnd,
+            Consumer<IOException> onFailure) {
         this.context = context;
         this.snapshot = snapshot;
         this.onChunk = onChunk;
         this.onEnd = onEnd;
-        this.onDamage = onDamage;
+        this.onFailure = onFailure;
         file = new SnapshotFile(context, snapshot.fileId());
         readChunk(0);
     }
@@ -54,7 +59,7 @@ public final class SnapshotReader implements Cancellable {
                         },
                         exception -> {
                             LOGGER.warn("shard {}: {}", context.log().getShardId(), exception.getMessage());
-                            finishReading(onDamage);
+                            finishReading(() -> onFailure.accept(exception));
                         });
     }
 

@@ -1,12 +1,13 @@
 package io.postrider.replication.store;
 
+import io.postrider.replication.disk.DamagedFileException;
 import io.postrider.replication.disk.DiskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** Provides the content of a shard's entries: the newest from the heap, the others from the segments. */
 public final class EntryCache {
@@ -60,10 +61,14 @@ public final class EntryCache {
      * Reads entries for which {@link #getEntries} returned none. Exactly one callback runs.
      *
      * @param onLoaded gets an empty list if the entries have left the log meanwhile
-     * @param onDamage gets the last index of the unreadable range
+     * @param onFailure gets the cause and the last index of the unreadable range
      */
     public void loadEntries(
-            long firstIndex, long maxIndex, int maxBytes, Consumer<List<LogRecord>> onLoaded, LongConsumer onDamage) {
+            long firstIndex,
+            long maxIndex,
+            int maxBytes,
+            Consumer<List<LogRecord>> onLoaded,
+            ObjLongConsumer<IOException> onFailure) {
         long lastIndex = findBatchEnd(firstIndex, Math.min(maxIndex, evictedIndex), maxBytes);
         List<Location> locations = new ArrayList<>();
         for (long entryIndex = firstIndex; entryIndex <= lastIndex; entryIndex++) {
@@ -77,10 +82,10 @@ public final class EntryCache {
         bulkQueue.submitQuery(
                 () -> readRecords(locations),
                 records -> onLoaded.accept(isCurrent.getAsBoolean() ? records : List.of()),
-                _ -> {
+                exception -> {
                     // After a relocation, the segment that was read may have been recycled.
                     if (isCurrent.getAsBoolean() && isUnmoved(firstIndex, locations.getFirst())) {
-                        onDamage.accept(lastIndex);
+                        onFailure.accept(exception, lastIndex);
                     } else {
                         onLoaded.accept(List.of());
                     }
@@ -148,7 +153,8 @@ public final class EntryCache {
                     ? reader.readRecord(location.position())
                     : reader.readSingleRecord(location.position(), location.byteCount());
             if (record == null) {
-                throw new IOException("file " + segment.file().getName() + " is damaged at " + location.position());
+                throw new DamagedFileException(
+                        "file " + segment.file().getName() + " is damaged at " + location.position());
             }
             records.add(record);
         }

@@ -67,6 +67,10 @@ public record LogRecord(RecordType type, int shardId, long index, long term, Sli
         CRC32C checksum = new CRC32C();
         checksum.update(header.array(), header.offset() + Integer.BYTES, HEADER_BYTES - Integer.BYTES);
         checksum.update(payload.array(), payload.offset(), payload.length());
+        return finishChecksum(seed, checksum);
+    }
+
+    static int finishChecksum(long seed, CRC32C checksum) {
         return (int) checksum.getValue() ^ Long.hashCode(seed);
     }
 }

@@ -4,10 +4,14 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.disk.DiskFile;
 import java.io.IOException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the records of one file through a read-ahead buffer. All calls block. */
 public final class RecordReader {
+    /** A longer record is verified in pieces before it is allocated, because its length may be damaged. */
+    private static final int MAX_UNVERIFIED_BYTES = 2 << 20;
+
     private final DiskFile file;
     private final long fileBytes;
     private final long salt;
@@ -25,7 +29,10 @@ public final class RecordReader {
     /** Returns null if no intact record starts at {@code position}. */
     public @Nullable LogRecord readRecord(long position) throws IOException {
         int length = readByteCount(position);
-        Slice bytes = length < LogRecord.HEADER_BYTES ? null : readRange(position, length);
+        if (length < LogRecord.HEADER_BYTES || (length > MAX_UNVERIFIED_BYTES && !hasValidChecksum(position, length))) {
+            return null;
+        }
+        Slice bytes = readRange(position, length);
         return bytes == null ? null : LogRecord.decode(salt + position, bytes);
     }
 
@@ -42,6 +49,20 @@ public final class RecordReader {
     LogRecord readSingleRecord(long position, int byteCount) throws IOException {
         byte[] bytes = file.readUncached(position, byteCount);
         return bytes.length < byteCount ? null : LogRecord.decode(salt + position, Slice.of(bytes));
+    }
+
+    private boolean hasValidChecksum(long position, int length) throws IOException {
+        long end = position + length;
+        Slice stored = readRange(position, Integer.BYTES);
+        if (stored == null || end > fileBytes) {
+            return false;
+        }
+        CRC32C checksum = new CRC32C();
+        for (long start = position + Integer.BYTES; start < end; start += MAX_UNVERIFIED_BYTES) {
+            checksum.update(file.read(start, (int) Math.min(MAX_UNVERIFIED_BYTES, end - start)));
+        }
+        return LittleEndian.getInt(stored.array(), stored.offset())
+                == LogRecord.finishChecksum(salt + position, checksum);
     }
 
     private @Nullable Slice readRange(long position, int length) throws IOException {

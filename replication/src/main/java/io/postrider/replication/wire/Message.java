@@ -94,6 +94,13 @@ public sealed interface Message {
     @Tag(12)
     record Diverged() implements Message {}
 
-    /** The condition of a follower. {@code cpuPercent} is the load of its machine. */
-    record Health(long appliedIndex, boolean isRecovering, boolean isDiskFull, int cpuPercent) {}
+    /**
+     * The condition of a follower.
+     *
+     * @param cpuPercent the load of its machine
+     * @param machine where it runs now, which its membership may not show
+     * @param site empty unless sites are the failure domains
+     */
+    record Health(
+            long appliedIndex, boolean isRecovering, boolean isDiskFull, int cpuPercent, String machine, String site) {}
 }

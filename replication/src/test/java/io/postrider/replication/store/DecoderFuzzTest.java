@@ -51,7 +51,8 @@ class DecoderFuzzTest {
                                 7,
                                 0,
                                 Incarnations.EMPTY.withNumber(1, 5),
-                                new Message.AppendResponse(2, 1, true, 6, new Message.Health(1, false, false, 0)),
+                                new Message.AppendResponse(
+                                        2, 1, true, 6, new Message.Health(1, false, false, 0, "machine", "site")),
                                 List.of()),
                         new Envelope(
                                 7,

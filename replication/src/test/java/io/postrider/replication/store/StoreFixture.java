@@ -75,7 +75,7 @@ final class StoreFixture implements EventLoop, Closeable {
                             index,
                             1,
                             entries -> payloads.add(entries.getFirst().payload().copyBytes()),
-                            _ -> payloads.add(null));
+                            (_, _) -> payloads.add(null));
         }
         runTasks();
         return payloads;

@@ -61,6 +61,7 @@ final class NodeLoop implements HostListener, LoopContext {
     private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
     private @Nullable ReplicaHost host;
     private boolean isStopping;
+    private volatile boolean hasJoinedShards;
 
     private NodeLoop(
             NodeAgent agent,
@@ -150,7 +151,26 @@ final class NodeLoop implements HostListener, LoopContext {
                 .map(ShardSupervisor::getWaitReason)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
-                .orElse("");
+                .orElseGet(this::describeMissingReplica);
+    }
+
+    /** A starting node has no replica of a shard until the leader adds it. Later changes of the plans do not affect readiness. */
+    private String describeMissingReplica() {
+        Assignment assignment = agent.getRegistration().getAssignment();
+        if (hasJoinedShards || assignment == null) {
+            return "";
+        }
+        for (ShardPlan plan : assignment.plans()) {
+            ShardSupervisor supervisor = supervisors.get(plan.getShardId());
+            if (plan.isEstablished()
+                    && config.node().getLoopIndex(plan.getShardId()) == loopIndex
+                    && config.node().isIn(plan.desired())
+                    && (supervisor == null || !supervisor.isVoter())) {
+                return "shard " + plan.getShardId() + ": waiting for a copy from the leader";
+            }
+        }
+        hasJoinedShards = true;
+        return "";
     }
 
     /** Does nothing unless this loop is a member. */

@@ -11,6 +11,7 @@ import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.config.ServiceFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -46,7 +47,13 @@ public final class NodeRuntime {
     /** {@code onFatalError} runs on a loop whose disk has failed. The process should then exit. */
     public void start(Consumer<IOException> onFatalError) {
         loops.executeOnFirst(() -> {
-            NodeAgent newAgent = new NodeAgent(config, environments.getFirst(), loops);
+            NodeAgent newAgent;
+            try {
+                newAgent = new NodeAgent(config, environments.getFirst(), loops);
+            } catch (UncheckedIOException exception) {
+                onFatalError.accept(Objects.requireNonNull(exception.getCause()));
+                return;
+            }
             loops.openLoops(
                     index -> NodeLoop.open(newAgent, index, environments.get(index), factory, onFatalError),
                     onFatalError);

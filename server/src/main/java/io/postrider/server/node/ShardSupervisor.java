@@ -72,6 +72,7 @@ final class ShardSupervisor {
     private @Nullable LeadershipTransfer transfer;
 
     private volatile String waitReason = "starting replicas";
+    private volatile boolean isVoter;
     private Cancellable timer = Cancellable.NONE;
     private int checkIntervalMs;
     private long reportedVersion;
@@ -107,6 +108,11 @@ final class ShardSupervisor {
     /** May be called from any thread. */
     String getWaitReason() {
         return waitReason;
+    }
+
+    /** May be called from any thread. */
+    boolean isVoter() {
+        return isVoter;
     }
 
     void close() {
@@ -195,7 +201,11 @@ final class ShardSupervisor {
                 status.waitReason(),
                 status.isLagging(),
                 transfer != null && transfer.isDelegate(),
-                status.digests());
+                status.digests(),
+                status.followers().stream()
+                        .filter(ReplicaStatus.Follower::isColocated)
+                        .map(follower -> follower.node().id())
+                        .toList());
     }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
@@ -354,6 +364,7 @@ final class ShardSupervisor {
         boolean isIrrelevant = plan != null && !plan.isEstablished();
         String shownReason = reason == null && status.isLagging() ? "catching up with the leader" : reason;
         waitReason = shownReason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + shownReason;
+        isVoter = agent.getConfig().node().isIn(replica.getMembership().voters());
         if (reason == null) {
             leaderlessAge.restart();
         }

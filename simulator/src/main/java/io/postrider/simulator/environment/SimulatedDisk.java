@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
     private int openFileCount;
     private int refusedWriteCount;
     private boolean nextSyncFails;
+    private String unreadablePrefix = "";
     private boolean refusesOverwrites;
 
     /** Sees the operations on a disk. */
@@ -100,6 +101,11 @@ public final class SimulatedDisk implements Disk {
         nextSyncFails = true;
     }
 
+    /** Makes the next opening of a file whose name starts with {@code prefix} fail. */
+    public void failNextOpen(String prefix) {
+        unreadablePrefix = prefix;
+    }
+
     public void limitFreeBytes(long freeBytes) {
         capacityBytes = getUsedBytes() + freeBytes;
     }
@@ -139,6 +145,10 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
+        if (!unreadablePrefix.isEmpty() && name.startsWith(unreadablePrefix)) {
+            unreadablePrefix = "";
+            throw new IOException("injected failure to open " + name);
+        }
         Inode inode = files.get(name);
         if (inode == null) {
             if (getFreeBytes() == 0) {

@@ -92,6 +92,11 @@ public final class SimulatedNode {
         info = new NodeInfo(info.id(), info.host(), port, info.loopCount(), info.region(), info.site(), info.machine());
     }
 
+    /** Changes only the label, at the next start. */
+    public void changeMachineName(String name) {
+        info = new NodeInfo(info.id(), info.host(), info.port(), info.loopCount(), info.region(), info.site(), name);
+    }
+
     public List<SimulatedEngine> getEngines() {
         return engines;
     }

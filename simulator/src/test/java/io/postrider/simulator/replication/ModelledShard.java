@@ -157,7 +157,7 @@ final class ModelledShard implements StateMachine {
                                             record.payload(),
                                             model.createRecord(entry).payload()));
                                 },
-                                _ -> fail("entry %s of shard %d is unreadable", entry, model.shardId));
+                                (_, _) -> fail("entry %s of shard %d is unreadable", entry, model.shardId));
             }
         }
     }
@@ -180,7 +180,7 @@ final class ModelledShard implements StateMachine {
                         pendingReadCount--;
                         assertThat(expected).isExhausted();
                     },
-                    () -> fail("%s of shard %d is unreadable", snapshot, model.shardId));
+                    _ -> fail("%s of shard %d is unreadable", snapshot, model.shardId));
         }
     }
 

@@ -100,6 +100,22 @@ class StorageFaultTest {
         assertThat(first.getStatus(0).waitReason()).contains("damaged");
     }
 
+    @Test
+    void replicasKeepTheirDataIfOpeningASnapshotFails() {
+        cluster.commitEntries(0, 100);
+        cluster.scheduler.runFor(2000);
+        for (ReplicaNode node : cluster.nodes) {
+            node.kill();
+            node.disk.failNextOpen("snapshot-0-");
+            node.start();
+        }
+        cluster.scheduler.runFor(2000);
+        cluster.nodes.forEach(ReplicaNode::start);
+
+        assertThat(cluster.tryCommitEntry(0, 20_000)).isTrue();
+        cluster.waitForConvergence();
+    }
+
     private static void overwriteFiles(ReplicaNode node, String prefix) throws IOException {
         for (String name : node.disk.listFiles()) {
             if (name.startsWith(prefix)) {

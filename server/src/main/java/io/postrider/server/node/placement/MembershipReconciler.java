@@ -6,6 +6,7 @@ import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import io.postrider.replication.raft.Memberships;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ public final class MembershipReconciler {
         if (learner != null) {
             advanceLearner(plan, status, learner);
         } else if (voters.size() > Membership.REPLICA_COUNT) {
-            NodeInfo surplus = chooseSurplus(plan, status, voters, null);
+            NodeInfo surplus = chooseSurplus(plan, status, resolveVoters(), null);
             removeMember(plan, surplus == null ? voters.getLast() : surplus);
         } else {
             transfer.returnLeadership(plan, status);
@@ -218,11 +219,15 @@ public final class MembershipReconciler {
                 : choosePredecessor(plan, status, candidate) != null;
     }
 
+    private List<NodeInfo> resolveVoters() {
+        return replica.getMembership()
+                .mapNodes(loop.getAddresses()::resolveNode)
+                .voters();
+    }
+
     /** Returns the voter that {@code candidate} should replace, or null if there is none. */
     private @Nullable NodeInfo choosePredecessor(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
-        List<NodeInfo> nodes = new ArrayList<>(replica.getMembership()
-                .mapNodes(loop.getAddresses()::resolveNode)
-                .voters());
+        List<NodeInfo> nodes = new ArrayList<>(resolveVoters());
         nodes.add(candidate);
         NodeInfo surplus = chooseSurplus(plan, status, nodes, candidate);
         // While another voter is silent the learner cannot be promoted, and it would block that voter's repair.
@@ -236,7 +241,10 @@ public final class MembershipReconciler {
     private @Nullable NodeInfo chooseSurplus(
             ShardPlan plan, ReplicaStatus status, List<NodeInfo> nodes, @Nullable NodeInfo newcomer) {
         List<NodeInfo> silentNodes = listSilentNodes(status);
+        // Quorums follow the labels in the membership, which may differ from the current ones.
+        List<NodeInfo> jointQuorum = Memberships.listJointQuorum(replica.getMembership(), config.failureDomain());
         return nodes.stream()
+                .filter(node -> !node.isIn(jointQuorum))
                 .filter(node -> config.failureDomain()
                                 .selectIndependent(nodes.stream()
                                         .filter(other -> other != node)

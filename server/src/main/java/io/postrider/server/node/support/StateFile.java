@@ -2,9 +2,11 @@ package io.postrider.server.node.support;
 
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.disk.DamagedFileException;
 import io.postrider.replication.disk.MetadataFile;
 import io.postrider.server.node.config.LoopEnvironment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,9 +40,11 @@ public final class StateFile<T> {
             Slice content = file.read();
             durableValue = content == null ? null : codec.decode(content);
             return durableValue;
-        } catch (IOException exception) {
+        } catch (DamagedFileException exception) {
             LOGGER.warn("Ignoring a cache: {}", exception.getMessage());
             return null;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

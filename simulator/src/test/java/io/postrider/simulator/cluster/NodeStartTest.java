@@ -1,0 +1,39 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.harness.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+class NodeStartTest {
+    private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+    private final SimulatedMachine machine = fixture.getMachine(2);
+
+    @Test
+    void nodeWithAnEmptyDiskServesOnlyAsAVoterOfAllItsShards() {
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        machine.installEmptyDisk();
+        machine.start();
+        SimulatedNode node = machine.getNodes().getFirst();
+
+        fixture.cluster.waitUntil("the node serves", node.getRuntime()::isServing);
+
+        assertThat(node.getReplicas())
+                .hasSize(fixture.cluster.groupReplicasByShard().size())
+                .allMatch(replica ->
+                        node.getInfo().isIn(replica.getReplica().getMembership().voters()));
+    }
+
+    @Test
+    void nodeExitsIfItCannotReadItsMetadata() {
+        machine.kill();
+        machine.getDisks().getFirst().failNextOpen("cluster-");
+        machine.start();
+        fixture.runFor(500);
+
+        assertThat(machine.getNodes().getFirst().isRunning()).isFalse();
+        fixture.runFor(1000);
+        fixture.waitUntilSettled();
+    }
+}
