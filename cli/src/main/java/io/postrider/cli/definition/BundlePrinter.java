@@ -33,11 +33,11 @@ final class BundlePrinter extends DefinitionPrinter {
     private final List<LoadedModule> modules;
     private final ObjectIndex<String> builtIns;
     private final ObjectIndex<LoadedModule.Root> moduleObjects;
+    private final ObjectIndex<Value> staticMembers;
     /** The key of a primitive is its text, because a polyglot value compares by identity. */
     private final Map<Object, Declaration> declarations = new LinkedHashMap<>();
 
     private final Set<String> usedNames = new HashSet<>(DefinitionChecker.GLOBAL_NAMES);
-    private final Set<Value> printedObjects = new HashSet<>();
     private final Queue<Declaration> unprinted = new ArrayDeque<>();
     private ObjectIndex<LoadedModule.Root> shippedObjects;
 
@@ -59,13 +59,15 @@ final class BundlePrinter extends DefinitionPrinter {
         }
     }
 
-    BundlePrinter(Inspector inspector, FunctionReader functions, Limits limits, String subject, ModuleLoader loader) {
+    /** With {@code ownerClasses}, their members and the methods of modules' classes are read from the class, and not copied. */
+    BundlePrinter(Inspector inspector, FunctionReader functions, Limits limits, String subject, ModuleLoader loader, @Nullable List<Value> ownerClasses) {
         super(inspector, functions, limits, subject);
+        staticMembers = ObjectIndex.ofClasses(inspector, ownerClasses == null ? List.of() : ownerClasses);
         bundle = new Bundle(loader);
         modules = loader.listShippableModules();
         builtIns = ObjectIndex.ofBuiltIns(inspector);
-        moduleObjects = ObjectIndex.ofModules(inspector, modules);
-        shippedObjects = ObjectIndex.ofModules(inspector, List.of());
+        moduleObjects = ObjectIndex.ofModules(inspector, modules, ownerClasses != null);
+        shippedObjects = ObjectIndex.ofModules(inspector, List.of(), false);
     }
 
     /** Returns an expression for {@link Bundle#addStateGuard}. */
@@ -76,7 +78,7 @@ final class BundlePrinter extends DefinitionPrinter {
         List<LoadedModule> shipped = List.of();
         for (int count = 0; count != declarations.size() + shipped.size(); ) {
             count = declarations.size() + shipped.size();
-            shippedObjects = ObjectIndex.ofModules(inspector, shipped);
+            shippedObjects = ObjectIndex.ofModules(inspector, shipped, false);
             printInitializers();
             shipped = modules.stream()
                     .filter(module -> bundle.findIndex(module) >= 0)
@@ -96,8 +98,13 @@ final class BundlePrinter extends DefinitionPrinter {
         return output;
     }
 
+    /** Returns the classes whose text has been printed. */
+    List<Value> listScriptClasses() {
+        return declarations.values().stream().map(declaration -> declaration.value).filter(value -> functions.isClass(value) && !moduleObjects.hasObject(value)).toList();
+    }
+
     /** Throws unless {@code evaluated}, the value of the printed text, has the values that the script sees. */
-    void checkEquivalence(Value evaluated) {
+    void checkEquivalence(Value evaluated, Value comparison) {
         Value evaluatedModules = evaluated.getMember("modules");
         for (LoadedModule module : modules) {
             int index = bundle.findIndex(module);
@@ -106,7 +113,7 @@ final class BundlePrinter extends DefinitionPrinter {
                         evaluatedModules.getArrayElement(index).getMember(root.isExport() ? "namespace" : "variables");
                 if (values.getMemberKeys().contains(root.name())) {
                     checkValue(
-                            root.name(), " in " + module.getDisplayName(), root.value(), values.getMember(root.name()));
+                            root.name(), " in " + module.getDisplayName(), comparison.execute(root.value(), values.getMember(root.name()), true));
                 }
             }
         }
@@ -114,7 +121,7 @@ final class BundlePrinter extends DefinitionPrinter {
                 .getArrayElement(evaluatedModules.getArraySize() - 1)
                 .getMember("variables");
         for (Declaration declaration : declarations.values()) {
-            checkValue(declaration.path, "", declaration.value, variables.getMember(declaration.name));
+            checkValue(declaration.path, "", comparison.execute(declaration.value, variables.getMember(declaration.name), false));
         }
     }
 
@@ -126,6 +133,11 @@ final class BundlePrinter extends DefinitionPrinter {
                 || (printedObjects.add(value) && !functions.isClass(value) && !declarations.containsKey(value))) {
             return expression;
         }
+        return shareObject(path, value);
+    }
+
+    /** Returns a variable for {@code value} that is declared before the current one. */
+    private String shareObject(String path, Value value) {
         Declaration declaration = declareVariable("__shared", path, value);
         unprinted.element().dependencies.add(declaration);
         return declaration.name;
@@ -151,8 +163,7 @@ final class BundlePrinter extends DefinitionPrinter {
         return code.getText(editor);
     }
 
-    private void checkValue(String name, String location, Value live, Value shipped) {
-        Value difference = inspector.getValue("findDifference", live, shipped);
+    private void checkValue(String name, String location, Value difference) {
         if (!difference.isNull()) {
             throw new IllegalArgumentException(subject + ": "
                     + difference.asString().replaceFirst("\\$", Matcher.quoteReplacement(name))
@@ -175,7 +186,10 @@ final class BundlePrinter extends DefinitionPrinter {
         if (moduleObjects.hasObject(value) && !inspector.getFlag("isData", value)) {
             return moduleObjects.formatPath(value, bundle::useRoot);
         }
-        return shippedObjects.hasObject(value) ? shippedObjects.formatPath(value, bundle::useRoot) : null;
+        if (shippedObjects.hasObject(value)) {
+            return shippedObjects.formatPath(value, bundle::useRoot);
+        }
+        return staticMembers.hasObject(value) && !functions.isClass(value) ? staticMembers.formatPath(value, owner -> shareObject("a class", owner)) : null;
     }
 
     private Declaration declareVariable(String preferredName, String path, Value value) {
@@ -203,7 +217,7 @@ final class BundlePrinter extends DefinitionPrinter {
             if (original != null) {
                 declaration.initializer.append(original);
             } else {
-                printContent(declaration.initializer, declaration.path, null, declaration.value, 1);
+                printContent(declaration.initializer, declaration.path, null, declaration.name, declaration.value, 1);
             }
         }
     }

@@ -2,6 +2,7 @@ package io.postrider.cli.definition;
 
 import io.postrider.cli.io.TextFiles;
 import io.postrider.cli.module.Bundle;
+import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.MappedText;
 import io.postrider.cli.module.ModuleLoader;
 import io.postrider.protocol.model.GroupCode;
@@ -12,12 +13,14 @@ import io.postrider.script.definition.SourceMap;
 import io.postrider.script.worker.LimitExceededException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.PolyglotException;
 import org.graalvm.polyglot.Source;
 import org.graalvm.polyglot.SourceSection;
 import org.graalvm.polyglot.Value;
+import org.graalvm.polyglot.proxy.ProxyExecutable;
 
 /**
  * Checks a script's groups and controllers, which are objects or source text, and returns the code that nodes run.
@@ -38,9 +41,7 @@ public final class DefinitionCompiler {
         this.context = context;
         this.loader = loader;
         this.limits = limits;
-        inspector = new Inspector(context.eval(
-                Source.newBuilder("js", TextFiles.readResource("definition/inspection.js"), SourceMap.RUNTIME_FILE)
-                        .buildLiteral()));
+        inspector = new Inspector(evaluateResource("inspection.js"));
         functions = new FunctionReader(context, inspector, loader);
     }
 
@@ -82,16 +83,51 @@ public final class DefinitionCompiler {
         } catch (IllegalArgumentException _) {
             return compileBundle(kind, subject, definition);
         }
+        Value evaluated = evaluateText(literal.getText(), new SourceMap(subject, literal.getOrigin()));
+        if (!createComparison(true).execute(definition, evaluated, false).isNull()) {
+            return compileBundle(kind, subject, definition);
+        }
         return new Definition(
                 literal.getText(), literal.getOrigin(), checkMembers(kind, new SourceMap(subject, ""), definition));
     }
 
     private Definition compileBundle(DefinitionKind kind, String subject, Value definition) {
-        BundlePrinter printer = new BundlePrinter(inspector, functions, limits, subject, loader);
+        BundlePrinter printer = new BundlePrinter(inspector, functions, limits, subject, loader, null);
+        try {
+            return printBundle(printer, kind, definition);
+        } catch (IllegalArgumentException exception) {
+            // A class may have created an object that was copied. This comes second, because it may also only refer to it.
+            try {
+                return printBundle(new BundlePrinter(inspector, functions, limits, subject, loader, printer.listScriptClasses()), kind, definition);
+            } catch (IllegalArgumentException _) {
+                throw exception;
+            }
+        }
+    }
+
+    /** Returns {@code findDifference} of {@code comparison.js}. Its calls share one table of the objects that correspond. */
+    private Value createComparison(boolean isLiteral) {
+        Set<LoadedModule> modules = Set.copyOf(loader.listShippableModules());
+        ProxyExecutable isScriptFunction = arguments -> {
+            SourceSection section = arguments[0].getSourceLocation();
+            LoadedModule module = section == null ? null : loader.findModule(section.getSource());
+            return module != null && !modules.contains(module);
+        };
+        return evaluateResource("comparison.js").execute(inspector.functions(), isScriptFunction, isLiteral);
+    }
+
+    private Value evaluateResource(String name) {
+        return context.eval(Source.newBuilder("js", TextFiles.readResource("definition/" + name), SourceMap.RUNTIME_FILE).buildLiteral());
+    }
+
+    private Definition printBundle(BundlePrinter printer, DefinitionKind kind, Value definition) {
+        String subject = printer.subject;
         MappedText modules = printer.printDefinition(definition);
         SourceMap sourceMap = new SourceMap(subject, modules.getOrigin());
         List<String> entryPoints = checkMembers(kind, sourceMap, definition);
-        printer.checkEquivalence(evaluateText(modules.getText(), sourceMap));
+        Value evaluated = evaluateText(modules.getText(), sourceMap);
+        printer.checkEquivalence(evaluated, createComparison(false));
+        TimeZoneCheck.checkBundle(subject, inspector, modules.getText(), evaluated);
         return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
     }
 

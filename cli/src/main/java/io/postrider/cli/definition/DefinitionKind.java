@@ -27,6 +27,10 @@ enum DefinitionKind {
         reservedName = Pattern.compile(reservedPrefix + "[A-Z_].*|(?i:" + entryPoints.replace(", ", "|") + ")");
     }
 
+    static boolean isEntryPointName(String name) {
+        return Arrays.stream(values()).anyMatch(kind -> List.of(kind.entryPoints.split(", ", -1)).contains(name));
+    }
+
     /** Returns the entry points that {@code definition} has, inherited ones included. */
     List<String> listEntryPoints(Value definition) {
         return Arrays.stream(entryPoints.split(", ", -1))

@@ -5,6 +5,8 @@ import io.postrider.cli.module.SourceEditor;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.LimitExceededException;
+import java.util.HashSet;
+import java.util.Set;
 import org.graalvm.polyglot.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ class DefinitionPrinter {
     final Inspector inspector;
     final FunctionReader functions;
     final String subject;
+    final Set<Value> printedObjects = new HashSet<>();
 
     private final Limits limits;
 
@@ -38,6 +41,9 @@ class DefinitionPrinter {
         if (value.canExecute()
                 && (functions.isClass(value) || !inspector.listKeys(value).isEmpty())) {
             throw createError(path, "a class or a function with properties");
+        }
+        if ((!isEntryPoint(path) && !printedObjects.add(value)) || inspector.getValue("listExtraKeys", value).getArraySize() > 0) {
+            throw createError(path, "shared or has special properties");
         }
         return null;
     }
@@ -62,14 +68,15 @@ class DefinitionPrinter {
         if (expression != null) {
             output.append(formatKey(key) + expression);
         } else {
-            printContent(output, path, key, value, depth);
+            printContent(output, path, key, key == null ? "" : key, value, depth);
         }
     }
 
-    final void printContent(MappedText output, String path, @Nullable String key, Value value, int depth) {
+    /** {@code inferredName} is the name that an anonymous function would get at this position. */
+    final void printContent(MappedText output, String path, @Nullable String key, String inferredName, Value value, int depth) {
         String type = inspector.getType(value);
         if (type.equals("function")) {
-            printFunction(output, path, key, value);
+            printFunction(output, path, key, inferredName, value);
             return;
         }
         int maxDepth = Math.min(limits.maxNestingDepth(), Values.MAX_DEPTH);
@@ -78,7 +85,27 @@ class DefinitionPrinter {
                     + "; maxNestingDepth is " + maxDepth);
         }
         output.append(formatKey(key));
+        Value extraKeys = inspector.getValue("listExtraKeys", value);
+        output.append("Object.defineProperty(".repeat((int) extraKeys.getArraySize()));
+        printLiteral(output, path, type, value, depth);
+        for (long index = 0; index < extraKeys.getArraySize(); index++) {
+            Value extraKey = extraKeys.getArrayElement(index);
+            String keyText = inspector.getText("formatKey", extraKey);
+            String memberPath = path + "[" + keyText + "]";
+            if (keyText.startsWith("Symbol(") || inspector.getFlag("isAccessor", value, extraKey)) {
+                throw createError(memberPath, "an accessor or a property with a unique symbol");
+            }
+            printValue(output.append("," + keyText + ",{value:(0,"), memberPath, inspector.getValue("getProperty", value, extraKey), depth + 1);
+            output.append("),enumerable:" + inspector.getFlag("isEnumerable", value, extraKey) + "})");
+        }
+    }
+
+    private void printLiteral(MappedText output, String path, String type, Value value, int depth) {
         switch (type) {
+            case "ArrayBuffer" -> {
+                printElements(output.append("new Uint8Array("), path, inspector.getValue("listBytes", value), depth);
+                output.append(").buffer");
+            }
             case "Object", "instance", "namespace" -> printProperties(output, path, value, depth);
             case "Array" -> printElements(output, path, value, depth);
             case "TypedArray", "Set", "Map" -> {
@@ -87,7 +114,7 @@ class DefinitionPrinter {
                 Value elements = inspector.getValue("listElements", value);
                 if (type.equals("Map")) {
                     printEntries(output, path, elements, depth);
-                } else {
+                } else if (type.equals("Set") || !tryPrintBufferRange(output, path, value, depth)) {
                     printElements(output, path, elements, depth);
                 }
                 output.append(")");
@@ -97,6 +124,26 @@ class DefinitionPrinter {
             case "RegExp", "primitive" -> output.append(inspector.getText("formatPrimitive", value));
             default -> throw createError(path, inspector.getText("describeValue", value));
         }
+    }
+
+    /** Returns false, and prints nothing, if {@code view} is the only reference to its buffer and covers all of it. */
+    private boolean tryPrintBufferRange(MappedText output, String path, Value view, int depth) {
+        Value buffer = view.getMember("buffer");
+        String expression = findExpression(path + ".buffer", buffer);
+        if (expression != null) {
+            output.append(expression);
+        } else if (view.getMember("byteLength").asLong() < buffer.getMember("byteLength").asLong()) {
+            printContent(output, path + ".buffer", null, "", buffer, depth);
+        } else {
+            return false;
+        }
+        output.append("," + view.getMember("byteOffset").asLong() + "," + view.getArraySize());
+        return true;
+    }
+
+    /** Handlers keep the text of earlier releases, with which they may be attached. Their identity and name do not matter. */
+    private static boolean isEntryPoint(String path) {
+        return path.startsWith("definition.") && DefinitionKind.isEntryPointName(path.substring("definition.".length()));
     }
 
     final void checkLength(String path, int length) {
@@ -165,15 +212,20 @@ class DefinitionPrinter {
         output.append("]");
     }
 
-    private void printFunction(MappedText output, String path, @Nullable String key, Value function) {
+    private void printFunction(MappedText output, String path, @Nullable String key, String inferredName, Value function) {
         if (!functions.hasSource(function)) {
             throw createError(path, "a built-in or bound function");
         }
         FunctionReader.FunctionCode code = functions.readFunction(subject, function);
         String source = formatFunction(code).replace("\r\n", "\n");
         output.startSection(code.file(), code.line());
+        String name = inspector.getValue("getProperty", function, "name").toString();
         if (code.isMethod() && key != null && source.startsWith(key + "(")) {
             output.append(source);
+        } else if (code.isMethod() && name.matches("\\[Symbol\\.\\w+]")) {
+            output.append(formatKey(key) + "({" + source + "})" + name);
+        } else if (code.isAnonymous() && !name.equals(inferredName) && !isEntryPoint(path)) {
+            output.append(formatKey(key) + "Object.values({" + formatKey(name) + source + "})[0]");
         } else {
             output.append(formatKey(key) + (code.isMethod() ? "Object.values({" + source + "})[0]" : source));
         }

@@ -1,5 +1,7 @@
 package io.postrider.cli.definition;
 
+import com.google.javascript.jscomp.parsing.parser.trees.ClassDeclarationTree;
+import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.ModuleLoader;
 import io.postrider.cli.module.SourceEditor;
@@ -34,6 +36,14 @@ final class FunctionReader {
      * @param captures the value of each reference to a variable of the script
      */
     record FunctionCode(ParsedSource source, boolean isMethod, String file, int line, Map<Reference, Value> captures) {
+        boolean isAnonymous() {
+            return switch (source.scopes().scopes.get(1).tree) {
+                case FunctionDeclarationTree function -> !isMethod && function.name == null;
+                case ClassDeclarationTree declaration -> declaration.name == null;
+                default -> false;
+            };
+        }
+
         String getText(SourceEditor editor) {
             int bracketCount = isMethod ? 2 : 1;
             return editor.getText(bracketCount, source.text().length() - bracketCount);

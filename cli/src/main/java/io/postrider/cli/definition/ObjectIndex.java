@@ -13,20 +13,27 @@ final class ObjectIndex<T> {
     private final Value table;
     private final List<T> roots = new ArrayList<>();
 
-    private ObjectIndex(Inspector inspector, boolean isBuiltIn) {
-        table = inspector.getValue("createIndex", isBuiltIn);
+    private ObjectIndex(Inspector inspector, String keyFilter) {
+        table = inspector.getValue("createIndex", keyFilter);
     }
 
     static ObjectIndex<String> ofBuiltIns(Inspector inspector) {
-        ObjectIndex<String> index = new ObjectIndex<>(inspector, true);
+        // What a script assigns to a built-in object is enumerable, and does not exist on nodes.
+        ObjectIndex<String> index = new ObjectIndex<>(inspector, "hidden");
         Value globals = inspector.functions().getContext().eval("js", "globalThis");
         index.addRoots(DefinitionChecker.GLOBAL_NAMES, name -> inspector.getValue("getProperty", globals, name));
         return index;
     }
 
-    static ObjectIndex<LoadedModule.Root> ofModules(Inspector inspector, List<LoadedModule> modules) {
-        ObjectIndex<LoadedModule.Root> index = new ObjectIndex<>(inspector, false);
+    static ObjectIndex<LoadedModule.Root> ofModules(Inspector inspector, List<LoadedModule> modules, boolean includesHiddenKeys) {
+        ObjectIndex<LoadedModule.Root> index = new ObjectIndex<>(inspector, includesHiddenKeys ? "all" : "enumerable");
         modules.forEach(module -> index.addRoots(module.listRoots(), LoadedModule.Root::value));
+        return index;
+    }
+
+    static ObjectIndex<Value> ofClasses(Inspector inspector, List<Value> classes) {
+        ObjectIndex<Value> index = new ObjectIndex<>(inspector, "all");
+        index.addRoots(classes, Function.identity());
         return index;
     }
 

@@ -4,7 +4,7 @@
   /** @type {(value: unknown) => boolean} */
   const isObject = (value) => Object(value) === value;
   const TypedArray = getPrototypeOf(Uint8Array);
-  const TYPES = new Map([Object, Array, Map, Set, Date, RegExp].map((type) => [type.prototype, type.name]));
+  const TYPES = new Map([Object, Array, Map, Set, Date, RegExp, ArrayBuffer].map((type) => [type.prototype, type.name]));
 
   /** @param {any} value @returns {string} */
   function getType(value) {
@@ -15,13 +15,21 @@
     return TYPES.get(prototype) ?? (getPrototypeOf(prototype) === TypedArray.prototype ? 'TypedArray' : 'instance');
   }
 
+  /** Returns an expression, which for a unique symbol creates another symbol. @param {string | symbol} key */
+  function formatKey(key) {
+    if (typeof key === 'string') return JSON.stringify(key);
+    if (Symbol[key.description?.slice('Symbol.'.length)] === key) return key.description;
+    return `Symbol${Symbol.keyFor(key) === undefined ? '' : '.for'}(${JSON.stringify(key.description)})`;
+  }
+
   /** @param {any} object @returns {[string, unknown][]} Each member, with an expression in which `$` is `object`. */
   function listMembers(object, listKeys = Object.keys) {
     const members = [];
     for (const key of ArrayBuffer.isView(object) ? [] : listKeys(object)) {
       const descriptor = getOwnPropertyDescriptor(object, key);
-      if ('value' in descriptor) members.push([`$[${JSON.stringify(key)}]`, descriptor.value]);
+      if ('value' in descriptor) members.push([`$[${formatKey(key)}]`, descriptor.value]);
     }
+    if (ArrayBuffer.isView(object)) members.push(['$.buffer', object.buffer]);
     if (typeof object === 'function') members.push(['$.prototype', object.prototype]);
     for (const method of { Map: ['keys', 'values'], Set: ['keys'] }[getType(object)] ?? []) {
       for (const [index, member] of [...object[method]()].entries()) members.push([`[...$.${method}()][${index}]`, member]);
@@ -42,41 +50,51 @@
     return members.every(([, member]) => isData(member, [...ancestors, value]));
   }
 
-  /** StateTracker.java adds the method. @param {any} object @returns {unknown} */
-  function readPrivateFields(object) {
-    try {
-      return '__readPrivate' in object ? object.__readPrivate() : undefined;
-    } catch {} // A prototype or a subclass has the method, but not the fields.
+  /** Returns the keys that a literal of `object` omits. @param {any} object */
+  function listExtraKeys(object) {
+    const type = getType(object);
+    const keys = ['primitive', 'symbol', 'function', 'namespace'].includes(type) ? [] : Reflect.ownKeys(object);
+    if (type === 'Array') return keys.slice(keys.indexOf('length') + 1);
+    if (type === 'TypedArray') return keys.slice(object.length);
+    if (type !== 'Object' && type !== 'instance') return keys.filter((key) => type !== 'RegExp' || key !== 'lastIndex');
+    return keys.filter((key) => typeof key === 'symbol' || !getOwnPropertyDescriptor(object, key).enumerable);
   }
 
-  /** @param {any} live @param {any} shipped @returns {string | null} An expression for a member that differs. */
-  function findDifference(live, shipped, visited = new Set([globalThis])) {
-    if (Object.is(live, shipped) || visited.has(live) || typeof live === 'symbol') return null;
-    if (!isObject(live) || !isObject(shipped)) return '$';
-    visited.add(live);
-    const type = getType(live);
-    if (type === 'namespace') return null;
-    if (type === 'Date' || type === 'TypedArray') return String(live.valueOf()) === String(shipped.valueOf()) ? null : '$';
-    const [liveMembers, shippedMembers] = [new Map(listMembers(live)), new Map(listMembers(shipped))];
-    for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
-      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), visited);
-      if (difference !== null) return nestExpression(difference, expression);
+  /** Returns the text of each primitive and date below the variables of a bundle, by its path. @param {any} bundle */
+  function collectPrimitives({ modules }) {
+    const pending = modules.flatMap(({ fileName, namespace, variables }) =>
+      Object.entries({ ...namespace, ...variables }).map(([name, value]) => [name, value, fileName]),
+    );
+    const texts = new Map();
+    const visited = new Set();
+    for (const [path, value, fileName] of pending) {
+      const type = getType(value);
+      if (type === 'primitive' || type === 'Date' || type === 'TypedArray') texts.set(`${path} in ${fileName}`, String(value?.valueOf()));
+      else if (isObject(value) && !visited.has(value)) {
+        visited.add(value);
+        for (const [expression, member] of listMembers(value)) pending.push([nestExpression(expression, path), member, fileName]);
+      }
     }
-    const fields = readPrivateFields(live);
-    return fields !== undefined && findDifference(fields, readPrivateFields(shipped), visited) !== null ? '$' : null;
+    return texts;
   }
 
   return {
     getType,
     getPrototypeOf,
     isData,
-    findDifference,
+    listMembers,
+    listExtraKeys,
+    nestExpression,
+    formatKey,
+    collectPrimitives,
+    isEnumerable: (object, key) => getOwnPropertyDescriptor(object, key).enumerable,
     listKeys: Object.keys,
     getSourceText: (value) => Function.prototype.toString.call(value),
     isAccessor: (object, key) => !('value' in getOwnPropertyDescriptor(object, key)),
     isSynchronous: (value) => getPrototypeOf(value) === Function.prototype,
     hasElement: (array, index) => index in array,
     getProperty: (object, key) => object[key],
+    listBytes: (buffer) => [...new Uint8Array(buffer)],
     listElements: (iterable) => [...iterable],
 
     formatPrimitive(value) {
@@ -89,10 +107,10 @@
       return isObject(value) ? `an instance of ${getPrototypeOf(value)?.constructor?.name || 'Object'}` : String(value).slice(0, 80);
     },
 
-    /** Returns a table from each object below some roots to the id of its root and an expression. @param {boolean} isBuiltIn */
-    createIndex(isBuiltIn) {
-      // What a script assigns to a built-in object is enumerable, and does not exist on nodes.
-      const listBuiltInKeys = (object) => Object.getOwnPropertyNames(object).filter((key) => !getOwnPropertyDescriptor(object, key).enumerable);
+    /** Returns a table from each object below some roots to the id of its root and an expression. @param {'enumerable' | 'hidden' | 'all'} keyFilter */
+    createIndex(keyFilter) {
+      const listHiddenKeys = (object) => Object.getOwnPropertyNames(object).filter((key) => !getOwnPropertyDescriptor(object, key).enumerable);
+      const listKeys = { enumerable: Object.keys, hidden: listHiddenKeys, all: Object.getOwnPropertyNames }[keyFilter];
       const paths = new Map();
       const pending = [];
       function addObject(object, rootId, expression) {
@@ -106,7 +124,7 @@
         addMembers() {
           for (const object of pending) {
             const [rootId, path] = paths.get(object);
-            for (const [expression, member] of listMembers(object, isBuiltIn ? listBuiltInKeys : Object.keys)) {
+            for (const [expression, member] of listMembers(object, listKeys)) {
               if (isObject(member)) addObject(member, rootId, nestExpression(expression, path));
             }
           }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.DefaultTimeZone;
 
 /** Ships scripts' code to the handler engine. Each script in {@code definitions/} holds its own assertions. */
 class HandlerModulesTest {
@@ -24,11 +25,17 @@ class HandlerModulesTest {
                 "module-state",
                 "test-mailbox",
                 "replacement",
-                "params-aliases"
+                "params-aliases", "member-aliases", "constants"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
                 .requireSuccess();
+    }
+
+    @Test
+    @DefaultTimeZone("Europe/Berlin")
+    void moduleConstantMustNotDependOnTheTimeZone(@TempDir Path directory) {
+        scriptPassesItsAssertions("time-zone", directory);
     }
 
     @Test
