@@ -30,6 +30,12 @@
       <artifactId>javet</artifactId>
       <version>${javet.version}</version>
     </dependency>
+    <!-- The Unicode data that V8 lacks. GraalJS has this copy, so handlers and scripts agree. -->
+    <dependency>
+      <groupId>org.graalvm.shadowed</groupId>
+      <artifactId>icu4j</artifactId>
+      <version>${graal.version}</version>
+    </dependency>
     <!-- Only its JavaScript parser is used, which needs only Guava; see journal/handler-modules.md. -->
     <dependency>
       <groupId>com.google.javascript</groupId>

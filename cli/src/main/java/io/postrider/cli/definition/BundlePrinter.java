@@ -60,7 +60,13 @@ final class BundlePrinter extends DefinitionPrinter {
     }
 
     /** With {@code ownerClasses}, their members and the methods of modules' classes are read from the class, and not copied. */
-    BundlePrinter(Inspector inspector, FunctionReader functions, Limits limits, String subject, ModuleLoader loader, @Nullable List<Value> ownerClasses) {
+    BundlePrinter(
+            Inspector inspector,
+            FunctionReader functions,
+            Limits limits,
+            String subject,
+            ModuleLoader loader,
+            @Nullable List<Value> ownerClasses) {
         super(inspector, functions, limits, subject);
         staticMembers = ObjectIndex.ofClasses(inspector, ownerClasses == null ? List.of() : ownerClasses);
         bundle = new Bundle(loader);
@@ -100,7 +106,10 @@ final class BundlePrinter extends DefinitionPrinter {
 
     /** Returns the classes whose text has been printed. */
     List<Value> listScriptClasses() {
-        return declarations.values().stream().map(declaration -> declaration.value).filter(value -> functions.isClass(value) && !moduleObjects.hasObject(value)).toList();
+        return declarations.values().stream()
+                .map(declaration -> declaration.value)
+                .filter(value -> functions.isClass(value) && !moduleObjects.hasObject(value))
+                .toList();
     }
 
     /** Throws unless {@code evaluated}, the value of the printed text, has the values that the script sees. */
@@ -113,7 +122,9 @@ final class BundlePrinter extends DefinitionPrinter {
                         evaluatedModules.getArrayElement(index).getMember(root.isExport() ? "namespace" : "variables");
                 if (values.getMemberKeys().contains(root.name())) {
                     checkValue(
-                            root.name(), " in " + module.getDisplayName(), comparison.execute(root.value(), values.getMember(root.name()), true));
+                            root.name(),
+                            " in " + module.getDisplayName(),
+                            comparison.execute(root.value(), values.getMember(root.name()), true));
                 }
             }
         }
@@ -121,7 +132,10 @@ final class BundlePrinter extends DefinitionPrinter {
                 .getArrayElement(evaluatedModules.getArraySize() - 1)
                 .getMember("variables");
         for (Declaration declaration : declarations.values()) {
-            checkValue(declaration.path, "", comparison.execute(declaration.value, variables.getMember(declaration.name), false));
+            checkValue(
+                    declaration.path,
+                    "",
+                    comparison.execute(declaration.value, variables.getMember(declaration.name), false));
         }
     }
 
@@ -189,7 +203,9 @@ final class BundlePrinter extends DefinitionPrinter {
         if (shippedObjects.hasObject(value)) {
             return shippedObjects.formatPath(value, bundle::useRoot);
         }
-        return staticMembers.hasObject(value) && !functions.isClass(value) ? staticMembers.formatPath(value, owner -> shareObject("a class", owner)) : null;
+        return staticMembers.hasObject(value) && !functions.isClass(value)
+                ? staticMembers.formatPath(value, owner -> shareObject("a class", owner))
+                : null;
     }
 
     private Declaration declareVariable(String preferredName, String path, Value value) {

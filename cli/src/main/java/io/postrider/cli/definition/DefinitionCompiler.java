@@ -96,9 +96,13 @@ public final class DefinitionCompiler {
         try {
             return printBundle(printer, kind, definition);
         } catch (IllegalArgumentException exception) {
-            // A class may have created an object that was copied. This comes second, because it may also only refer to it.
+            // A class may have created an object that was copied. This comes second, because it may also only refer to
+            // it.
             try {
-                return printBundle(new BundlePrinter(inspector, functions, limits, subject, loader, printer.listScriptClasses()), kind, definition);
+                return printBundle(
+                        new BundlePrinter(inspector, functions, limits, subject, loader, printer.listScriptClasses()),
+                        kind,
+                        definition);
             } catch (IllegalArgumentException _) {
                 throw exception;
             }
@@ -117,7 +121,9 @@ public final class DefinitionCompiler {
     }
 
     private Value evaluateResource(String name) {
-        return context.eval(Source.newBuilder("js", TextFiles.readResource("definition/" + name), SourceMap.RUNTIME_FILE).buildLiteral());
+        return context.eval(
+                Source.newBuilder("js", TextFiles.readResource("definition/" + name), SourceMap.RUNTIME_FILE)
+                        .buildLiteral());
     }
 
     private Definition printBundle(BundlePrinter printer, DefinitionKind kind, Value definition) {

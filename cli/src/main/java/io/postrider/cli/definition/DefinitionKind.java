@@ -28,7 +28,8 @@ enum DefinitionKind {
     }
 
     static boolean isEntryPointName(String name) {
-        return Arrays.stream(values()).anyMatch(kind -> List.of(kind.entryPoints.split(", ", -1)).contains(name));
+        return Arrays.stream(values())
+                .anyMatch(kind -> List.of(kind.entryPoints.split(", ", -1)).contains(name));
     }
 
     /** Returns the entry points that {@code definition} has, inherited ones included. */

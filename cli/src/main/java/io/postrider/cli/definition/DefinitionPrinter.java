@@ -42,7 +42,8 @@ class DefinitionPrinter {
                 && (functions.isClass(value) || !inspector.listKeys(value).isEmpty())) {
             throw createError(path, "a class or a function with properties");
         }
-        if ((!isEntryPoint(path) && !printedObjects.add(value)) || inspector.getValue("listExtraKeys", value).getArraySize() > 0) {
+        if ((!isEntryPoint(path) && !printedObjects.add(value))
+                || inspector.getValue("listExtraKeys", value).getArraySize() > 0) {
             throw createError(path, "shared or has special properties");
         }
         return null;
@@ -73,7 +74,8 @@ class DefinitionPrinter {
     }
 
     /** {@code inferredName} is the name that an anonymous function would get at this position. */
-    final void printContent(MappedText output, String path, @Nullable String key, String inferredName, Value value, int depth) {
+    final void printContent(
+            MappedText output, String path, @Nullable String key, String inferredName, Value value, int depth) {
         String type = inspector.getType(value);
         if (type.equals("function")) {
             printFunction(output, path, key, inferredName, value);
@@ -95,7 +97,11 @@ class DefinitionPrinter {
             if (keyText.startsWith("Symbol(") || inspector.getFlag("isAccessor", value, extraKey)) {
                 throw createError(memberPath, "an accessor or a property with a unique symbol");
             }
-            printValue(output.append("," + keyText + ",{value:(0,"), memberPath, inspector.getValue("getProperty", value, extraKey), depth + 1);
+            printValue(
+                    output.append("," + keyText + ",{value:(0,"),
+                    memberPath,
+                    inspector.getValue("getProperty", value, extraKey),
+                    depth + 1);
             output.append("),enumerable:" + inspector.getFlag("isEnumerable", value, extraKey) + "})");
         }
     }
@@ -132,7 +138,8 @@ class DefinitionPrinter {
         String expression = findExpression(path + ".buffer", buffer);
         if (expression != null) {
             output.append(expression);
-        } else if (view.getMember("byteLength").asLong() < buffer.getMember("byteLength").asLong()) {
+        } else if (view.getMember("byteLength").asLong()
+                < buffer.getMember("byteLength").asLong()) {
             printContent(output, path + ".buffer", null, "", buffer, depth);
         } else {
             return false;
@@ -143,7 +150,8 @@ class DefinitionPrinter {
 
     /** Handlers keep the text of earlier releases, with which they may be attached. Their identity and name do not matter. */
     private static boolean isEntryPoint(String path) {
-        return path.startsWith("definition.") && DefinitionKind.isEntryPointName(path.substring("definition.".length()));
+        return path.startsWith("definition.")
+                && DefinitionKind.isEntryPointName(path.substring("definition.".length()));
     }
 
     final void checkLength(String path, int length) {
@@ -212,7 +220,8 @@ class DefinitionPrinter {
         output.append("]");
     }
 
-    private void printFunction(MappedText output, String path, @Nullable String key, String inferredName, Value function) {
+    private void printFunction(
+            MappedText output, String path, @Nullable String key, String inferredName, Value function) {
         if (!functions.hasSource(function)) {
             throw createError(path, "a built-in or bound function");
         }

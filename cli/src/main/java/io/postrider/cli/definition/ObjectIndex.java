@@ -25,7 +25,8 @@ final class ObjectIndex<T> {
         return index;
     }
 
-    static ObjectIndex<LoadedModule.Root> ofModules(Inspector inspector, List<LoadedModule> modules, boolean includesHiddenKeys) {
+    static ObjectIndex<LoadedModule.Root> ofModules(
+            Inspector inspector, List<LoadedModule> modules, boolean includesHiddenKeys) {
         ObjectIndex<LoadedModule.Root> index = new ObjectIndex<>(inspector, includesHiddenKeys ? "all" : "enumerable");
         modules.forEach(module -> index.addRoots(module.listRoots(), LoadedModule.Root::value));
         return index;

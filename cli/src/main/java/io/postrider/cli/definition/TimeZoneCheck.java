@@ -21,12 +21,14 @@ final class TimeZoneCheck {
                 .option("engine.WarnInterpreterOnly", "false")
                 .option("js.text-encoding", "true")
                 .build()) {
-            Inspector utcInspector = new Inspector(context.eval("js", TextFiles.readResource("definition/inspection.js")));
+            Inspector utcInspector =
+                    new Inspector(context.eval("js", TextFiles.readResource("definition/inspection.js")));
             Value utcValues = utcInspector.getValue("collectPrimitives", context.eval("js", "'use strict';" + text));
             Value entries = inspector.getValue("collectPrimitives", evaluated).getHashEntriesIterator();
             while (entries.hasIteratorNextElement()) {
                 String[] entry = entries.getIteratorNextElement().as(String[].class);
-                if (utcValues.hasHashEntry(entry[0]) && !utcValues.getHashValue(entry[0]).asString().equals(entry[1])) {
+                if (utcValues.hasHashEntry(entry[0])
+                        && !utcValues.getHashValue(entry[0]).asString().equals(entry[1])) {
                     throw new IllegalArgumentException(subject + ": " + entry[0]
                             + " would have another value in handlers, whose time zone is UTC and not "
                             + ZoneId.systemDefault() + "; give the date an offset, or run the script with TZ=UTC");

@@ -25,7 +25,10 @@ class HandlerModulesTest {
                 "module-state",
                 "test-mailbox",
                 "replacement",
-                "params-aliases", "member-aliases", "constants"
+                "params-aliases",
+                "member-aliases",
+                "constants",
+                "unicode"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())

@@ -17,6 +17,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
                     "encodeText",
                     "decodeText",
                     "instrumentSource",
+                    "callUnicodeFunction",
                     "getTracedFrame")) {
                 IJavetDirectCallable.NoThisAndResult<JavetException> function = arguments -> {
                     String result = callFunction(name, arguments);
@@ -61,6 +63,13 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
             case "checkEffect" -> checkEffect(isolate.getOutput(arguments[0].asInt(), arguments[1].asInt()));
             case "admitResult" -> resultAdmission.apply(arguments[0].asInt());
             case "instrumentSource" -> isolate.tracer.instrumentSource(arguments[0].asString());
+            case "callUnicodeFunction" -> {
+                List<String> texts = new ArrayList<>();
+                for (V8Value argument : arguments) {
+                    texts.add(argument.asString());
+                }
+                yield isolate.unicode.callFunction(texts.removeFirst(), texts);
+            }
             case "getTracedFrame" -> isolate.tracer.getFrame(isolate.control);
             case "encodeText" ->
                 new String(arguments[0].asString().getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);

@@ -54,6 +54,7 @@ final class Isolate implements AutoCloseable {
 
     final ControlBlock control;
     final LineTracer tracer = new LineTracer();
+    final UnicodeFunctions unicode = new UnicodeFunctions();
     final List<JavetCallbackContext> callbacks = new ArrayList<>();
 
     private final Map<String, V8Module> modules = new HashMap<>();

@@ -11,6 +11,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -23,6 +24,8 @@ public final class WorkerMain {
 
     public static void main(String[] arguments) throws IOException {
         WorkerOptions options = initializeProcess(arguments);
+        // ICU uses the default locale for a language that it lacks.
+        Locale.setDefault(Locale.US);
         Isolate.configureEngine(options);
         SessionWatchdog watchdog = new SessionWatchdog(options);
         new Thread(watchdog, "watchdog").start();

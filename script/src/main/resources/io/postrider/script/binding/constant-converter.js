@@ -6,6 +6,7 @@ import { Counterparts } from './counterparts.js';
 import { Handler, Refusal } from './definitions.js';
 import { defineValue, describeValue, isObject } from './format.js';
 import { builtInObjects } from './intrinsics.js';
+import { localeMode } from './locales.js';
 import { displayValue } from './printer.js';
 
 /** @import { Definition } from './definitions.js' */
@@ -39,11 +40,13 @@ export class ConstantConverter {
   tryEvaluatePrevious() {
     const { previous, replacement } = this;
     try {
+      localeMode.isFormat1 = previous.isFormat1;
       previous.ensureEvaluated();
     } catch {
       restoreClock();
       return false;
     } finally {
+      localeMode.isFormat1 = replacement.isFormat1;
       beginStep(Phase.RUNTIME);
     }
     this.counterparts.addRoots(previous.params, replacement.params);

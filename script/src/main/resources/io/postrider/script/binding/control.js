@@ -27,6 +27,7 @@ export const controlWords = words;
  *   checkEffect(start: number, end: number): string | null,
  *   announceTask(): void,
  *   instrumentSource(source: string): string,
+ *   callUnicodeFunction(name: string, ...values: string[]): string,
  *   getTracedFrame(): string,
  *   admitResult(byteCount: number): string,
  *   encodeText(text: string): string,

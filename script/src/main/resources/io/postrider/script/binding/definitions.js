@@ -8,6 +8,7 @@ import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
 import { findProjection, WHOLE_MESSAGE } from './projection.js';
+import { expandUnicodeProperties } from './unicode.js';
 
 /** In the order of Handler.java. */
 const HANDLER_NAMES = ['onAttach', 'onMessage', 'onTimer', 'onArrival', 'onFailover', 'migrateBriefcase', 'onDetach'];
@@ -95,7 +96,8 @@ export class Code {
 
   /** @param {number} timeMs */
   evaluate(timeMs) {
-    const source = this.isTraced ? callUntimed(() => host.instrumentSource(this.source)) : this.source;
+    const expanded = expandUnicodeProperties(this.source);
+    const source = this.isTraced ? callUntimed(() => host.instrumentSource(expanded)) : expanded;
     const expression = source.replace(GUARD_CALL, '$1[{...bundle,scopes:[...bundle.scopes]},$2]');
     const createObject = evaluateScript(`'use strict';(__trace)=>(${expression}\n)\n//# sourceURL=${DEFINITION_FILE}`);
     const isBundle = this.source.startsWith(BUNDLE_PREFIX);
@@ -104,7 +106,8 @@ export class Code {
     );
     const [bundle, object] = expression === source ? [null, result] : result;
     this.bundle = bundle;
-    this.constantsTimeMs = readsClock ? timeMs : null;
+    // The time also selects the locale functions of storage format 1.
+    this.constantsTimeMs = readsClock || /toLocale|localeCompare/.test(this.source) ? timeMs : null;
     if (!isObject(object)) throw new Refusal('the source text must be one object expression');
     for (const [name, member] of Object.entries(object)) this.checkMember(name, member);
     this.moduleObjects = Reflect.get(object, MODULE_OBJECTS);
@@ -169,6 +172,7 @@ export class Definition {
   /** @param {Code} code @param {Uint8Array} encodedParams @param {number} timeoutMs @param {number} constantsTimeMs */
   constructor(code, encodedParams, timeoutMs, constantsTimeMs) {
     this.constantsTimeMs = constantsTimeMs;
+    this.isFormat1 = constantsTimeMs !== 0 && !code.isController;
     this.code = code;
     this.encodedParams = encodedParams;
     this.timeoutMs = timeoutMs;

@@ -6,7 +6,9 @@ import { Decoder } from './decoder.js';
 import { Encoder } from './encoder.js';
 import { defineValue, describeValue, ERROR_TYPES, hasTypedElements, isObject, MAX_DEPTH } from './format.js';
 import { trackIrregularObjects } from './irregular-objects.js';
+import { replaceLocaleFunctions } from './locales.js';
 import { TextDecoder, TextEncoder } from './text-encoding.js';
+import { replaceUnicodeFunctions } from './unicode.js';
 
 /** The file name of a definition in stack traces. */
 export const DEFINITION_FILE = 'definition';
@@ -170,6 +172,8 @@ export function restrictGlobals() {
   refuseTypedArrays('freeze');
   refusePrimitiveTargets();
   replaceClock();
+  replaceUnicodeFunctions();
+  replaceLocaleFunctions();
   const formatFunction = Function.prototype.toString;
   replaceMembers(Function.prototype, {
     toString() {

@@ -6,6 +6,7 @@ import { BodyDecoder } from './byte-pool.js';
 import { Code, Definition, Handler, Refusal } from './definitions.js';
 import { mayHaveNewGetter } from './field-prefetch.js';
 import { restrictGlobals } from './intrinsics.js';
+import { localeMode } from './locales.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
@@ -93,6 +94,7 @@ function runTask(slot, taskPosition) {
   const runCount = view.getInt32(taskPosition + 8, true);
   words[STATEMENT] = 0;
   if (batch.announcesTasks) host.announceTask();
+  localeMode.isFormat1 = definition.isFormat1;
   definition.ensureEvaluated();
   if (slot.previousDefinition !== null) {
     beginStep(RUNTIME);

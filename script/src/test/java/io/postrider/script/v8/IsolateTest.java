@@ -112,6 +112,7 @@ class IsolateTest {
         request.writeVarInt(0);
         request.writeVarInt(0);
         new ValueWriter(request).writeString("rig");
+        request.writeBoolean(false);
         request.writeByte(BriefcaseForm.WHOLE.ordinal());
         request.writeBytes(Values.encode(8));
         return request.toByteArray();
