@@ -9,6 +9,7 @@ import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class Group extends GroupExecution {
     private long detachOffset = NEVER;
     private long stopOffset;
     private @Nullable CommittedTimers timers;
+    private List<RunTime> loggedRunTimes = List.of();
 
     /** New code or params that take over at {@code offset}. With {@code keepsBriefcase}, migrateBriefcase does not run. */
     public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
@@ -200,8 +202,26 @@ public final class Group extends GroupExecution {
         return liveTimers;
     }
 
+    /** Returns the names of up to {@code maxCount} timers that expire at {@code tick}. */
+    public List<String> beginExpirations(Event tick, long nowMs, int maxCount) {
+        if (tick.name().isEmpty()) {
+            return getLiveTimers().beginExpirations(tick.sequence(), nowMs, maxCount);
+        }
+        // An event of format 1 names one timer, and its sequence is that timer's generation.
+        Timer timer = findTimer(tick.name());
+        return timer != null && timer.generation() == tick.sequence()
+                ? getLiveTimers().beginFormat1Expiration(timer, nowMs)
+                : List.of();
+    }
+
     /** Discards the timer changes that have not applied. */
     public void resetLiveTimers() {
+        if (liveTimers != null) {
+            rememberRunTimes(getLiveTimers().listRunTimes(cursor, Long.MIN_VALUE, Long.MAX_VALUE));
+        }
+        rememberRunTimes(loggedRunTimes);
+        mispredictedOffset = Long.MAX_VALUE;
+        inheritedOffset = error == null ? inheritedOffset : 0;
         timerTaskCount = 0;
         lastTimerEffect = null;
         List<Timer> committed = getTimers();
@@ -210,16 +230,56 @@ public final class Group extends GroupExecution {
 
     /** Discards the timer changes that no proposed commit has. */
     public void rollBackLiveTimers() {
-        getLiveTimers().rollBack();
+        rememberRunTimes(getLiveTimers().rollBack());
+        rememberRunTimes(loggedRunTimes);
         lastTimerEffect = null;
         timerTaskCount = 0;
     }
 
-    /** Applies the effect of a run that ended at {@code nowMs} on the shard's clock, and returns whether it is a reset. */
-    public boolean setLiveTimer(Effect.SetTimer effect, long nowMs, int senderMask) {
+    private void rememberRunTimes(List<RunTime> ranges) {
+        if (!ranges.isEmpty()) {
+            runTimes = runTimes == null ? new RunTimeTable() : runTimes;
+            ranges.forEach(runTimes::addRange);
+        }
+        if (runTimes != null) {
+            runTimes.retainOffsets(cursor, mispredictedOffset);
+        }
+    }
+
+    /** Returns the next messages whose first run has a known time. */
+    public @Nullable RunTime findNextRunTime() {
+        return runTimes == null ? null : runTimes.findNextRange(executedOffset);
+    }
+
+    public List<RunTime> getLoggedRunTimes() {
+        return loggedRunTimes;
+    }
+
+    public void addLoggedRunTimes(List<RunTime> ranges) {
+        if (!ranges.isEmpty()) {
+            loggedRunTimes = Stream.concat(loggedRunTimes.stream(), ranges.stream())
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    /** Forgets the times of the committed runs. */
+    public void releaseRunTimes() {
+        if (!loggedRunTimes.isEmpty()) {
+            loggedRunTimes = List.copyOf(loggedRunTimes.stream()
+                    .filter(range -> range.endOffset() > cursor)
+                    .toList());
+        }
+        if (runTimes != null && runTimes.findNextRange(cursor) == null) {
+            runTimes = null;
+        }
+    }
+
+    /** Applies the effect of a task with {@code messageCount} messages that ended at {@code nowMs} on the shard's clock, and returns whether it is a reset. */
+    public boolean setLiveTimer(Effect.SetTimer effect, long nowMs, int senderMask, int messageCount) {
         LiveTimers target = getLiveTimers();
         boolean hasSameName = lastTimerEffect != null && lastTimerEffect.name().equals(effect.name());
-        lastTimerSenderMask = senderMask;
+        recordTimerTask(senderMask, messageCount);
         boolean isReset = applyTimerEffect(target, effect, nowMs) || hasSameName;
         // Storing even the same reference would make the collector scan this object.
         if (lastTimerEffect != effect) {
@@ -232,23 +292,27 @@ public final class Group extends GroupExecution {
     }
 
     /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
-    public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs, int senderMask) {
+    public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs, int senderMask, int messageCount) {
         boolean isRepeated = isTimerEffectRepeatable
                 && effects.size() == 1
                 && effects.getFirst().equals(lastTimerEffect);
         if (isRepeated) {
             repeatedTimerEffectMs = nowMs;
-            lastTimerSenderMask = senderMask;
+            recordTimerTask(senderMask, messageCount);
         }
         return isRepeated;
     }
 
+    private void recordTimerTask(int senderMask, int messageCount) {
+        lastTimerSenderMask = senderMask;
+        lastTimerOffset = executedOffset;
+        lastTimerMessageCount = messageCount;
+    }
+
     private boolean applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
-        return target.setTimer(
-                effect.name(),
-                nowMs + mailbox.clockOffsetMs + effect.delayMs(),
-                effect.repeat() ? effect.delayMs() : 0,
-                lastTimerSenderMask);
+        RunTime run =
+                new RunTime(lastTimerOffset, lastTimerOffset + lastTimerMessageCount, nowMs + mailbox.clockOffsetMs);
+        return target.setTimer(effect, run, lastTimerSenderMask);
     }
 
     public List<Timer> getTimers() {

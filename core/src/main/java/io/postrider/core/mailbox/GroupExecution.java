@@ -49,6 +49,10 @@ public abstract class GroupExecution {
     /** The {@link SenderMask} of the runs that last had that effect. */
     int lastTimerSenderMask;
 
+    // The first offset and the number of those runs, if they ran messages.
+    long lastTimerOffset;
+    int lastTimerMessageCount;
+
     /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
     boolean isTimerEffectRepeatable;
 
@@ -91,8 +95,15 @@ public abstract class GroupExecution {
 
     public long handlerTimeMs;
 
-    /** Whether an earlier leader may have run this group beyond its last commit. */
-    public boolean mayRepeatRuns;
+    /** An earlier leader may have run the events below this offset. */
+    public long inheritedOffset;
+
+    /** Null unless the group has to repeat runs that set timers. */
+    @Nullable
+    RunTimeTable runTimes;
+
+    /** The runs from this offset were of predicted messages that have been discarded. */
+    long mispredictedOffset = Long.MAX_VALUE;
 
     /** Forgets the scheduler of an earlier term. */
     public void clearExecution() {
@@ -105,6 +116,8 @@ public abstract class GroupExecution {
         awaitsAgeCommit = false;
         awaitsHeapSpace = false;
         liveTimers = null;
+        runTimes = null;
+        mispredictedOffset = Long.MAX_VALUE;
         lastTimerEffect = null;
         timerTaskCount = 0;
         proposedChanges = null;

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.handler.Effect;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of a group's timers, which includes the uncommitted runs. Times are on the mailbox's clock. */
@@ -45,6 +47,10 @@ public final class LiveTimers {
         long dueMs;
         long repeatMs;
         int senderMask;
+        // The RunTime of the messages that last set it. An object would survive collections.
+        long runFirstOffset;
+        long runEndOffset;
+        long runTimeMs;
         boolean isChanged;
 
         // The state at the last proposed commit, while isChanged.
@@ -125,6 +131,30 @@ public final class LiveTimers {
         return names;
     }
 
+    /** Begins an expiration that format 1 has queued for the committed {@code timer}, unless a run has changed that since. */
+    public List<String> beginFormat1Expiration(Timer timer, long nowMs) {
+        reachedTickMs = 0;
+        expirationTimeMs = nowMs;
+        Entry entry = findEntry(timer.name());
+        return entry != null && entry.isSet && entry.dueMs == timer.dueMs() ? List.of(timer.name()) : List.of();
+    }
+
+    /** Returns the runs after {@code offset} that have set the timers due from {@code fromMs} and before {@code toMs}. */
+    public List<RunTime> listRunTimes(long offset, long fromMs, long toMs) {
+        return toRunTimes(
+                Stream.concat(
+                        unsortedEntries.stream().filter(entry -> entry.dueMs >= fromMs && entry.dueMs < toMs),
+                        setEntries.subSet(new Entry("", fromMs), new Entry("", toMs)).stream()),
+                offset);
+    }
+
+    private static List<RunTime> toRunTimes(Stream<Entry> entries, long offset) {
+        return entries.filter(entry -> entry.isSet && entry.runEndOffset > offset)
+                .map(entry -> new RunTime(entry.runFirstOffset, entry.runEndOffset, entry.runTimeMs))
+                .distinct()
+                .toList();
+    }
+
     private List<Entry> listNextEntries(long beforeMs, int maxCount) {
         List<Entry> entries = new ArrayList<>();
         for (Entry entry : setEntries) {
@@ -176,21 +206,21 @@ public final class LiveTimers {
         return Math.max(Math.max(entry.dueMs, startMs), endMs - MAX_CATCH_UP_PERIODS * entry.repeatMs) + entry.repeatMs;
     }
 
-    /** Returns whether an expiration can be followed by another of its timer at the same tick. */
-    public boolean isCatchingUp() {
-        return findDueMs(Long.MIN_VALUE) < silenceEndMs;
-    }
-
     /** Returns whether a timer has yet to expire at the tick that the group has reached. */
     public boolean hasExpiration() {
         return findDueMs(Long.MIN_VALUE) < reachedTickMs;
     }
 
     /** Returns whether the timer was already set. */
-    public boolean setTimer(String name, long dueMs, long repeatMs, int senderMask) {
-        Entry entry = beginChange(name);
+    public boolean setTimer(Effect.SetTimer effect, RunTime run, int senderMask) {
+        Entry entry = beginChange(effect.name());
         boolean wasSet = entry.isSet;
-        updateEntry(entry, true, dueMs, repeatMs, senderMask);
+        updateEntry(entry, true, run.timeMs() + effect.delayMs(), effect.repeat() ? effect.delayMs() : 0, senderMask);
+        entry.runFirstOffset = run.firstOffset();
+        entry.runEndOffset = run.endOffset();
+        entry.runTimeMs = run.timeMs();
+        // A repeated run can set a timer in the past, which must still get a tick.
+        proposedTickMs = Math.min(proposedTickMs, entry.dueMs);
         return wasSet;
     }
 
@@ -211,9 +241,13 @@ public final class LiveTimers {
         return changes;
     }
 
-    public void rollBack() {
+    /** Discards the changes since {@link #takeChanges}, and returns the runs that had set timers. */
+    public List<RunTime> rollBack() {
+        List<RunTime> runs = toRunTimes(
+                Stream.concat(unsortedEntries.stream().filter(entry -> entry.isChanged), changedEntries.stream()), 0);
         finishChanges(entry -> updateEntry(
                 entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs, entry.previousSenderMask));
+        return runs;
     }
 
     private Entry getOrCreateEntry(String name) {
@@ -265,6 +299,7 @@ public final class LiveTimers {
         entry.dueMs = dueMs;
         entry.repeatMs = repeatMs;
         entry.senderMask = senderMask;
+        entry.runEndOffset = 0;
         if (isSet && !entry.isUnsorted) {
             setEntries.add(entry);
         }

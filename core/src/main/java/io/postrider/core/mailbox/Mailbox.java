@@ -49,6 +49,9 @@ public final class Mailbox extends MailboxLeaderFields {
     /** The shortest delay of a single expiration that a message handler has requested, or 0 if none has. */
     public long shortestTimeoutMs;
 
+    /** The shortest timeout of a watchdog that the sends of this mailbox can reach, or 0 if there is none. */
+    public long downstreamTimeoutMs;
+
     public TimerUsage timerUsage = TimerUsage.UNKNOWN;
 
     /** The format in which it was created or to which it was migrated, or 0 before format 3. */
@@ -72,6 +75,15 @@ public final class Mailbox extends MailboxLeaderFields {
     /** A {@code timeoutMs} of 0 stands for none. */
     public boolean isShorterTimeout(long timeoutMs) {
         return timeoutMs != 0 && (shortestTimeoutMs == 0 || timeoutMs < shortestTimeoutMs);
+    }
+
+    public boolean isShorterDownstreamTimeout(long timeoutMs) {
+        return timeoutMs > 0 && (downstreamTimeoutMs == 0 || timeoutMs < downstreamTimeoutMs);
+    }
+
+    /** Returns whether messages have set timers, and may reset or cancel them. */
+    public boolean mayHaveWatchdog() {
+        return shortestTimeoutMs != 0 && timerUsage != TimerUsage.INDEPENDENT;
     }
 
     public @Nullable Group findGroup(int groupId) {
@@ -189,6 +201,23 @@ public final class Mailbox extends MailboxLeaderFields {
             offset = Math.min(offset, subscriptions.get(index).cursor());
         }
         inbox.releaseBefore(offset);
+    }
+
+    /** Advances the slowest subscriptions past ticks and other events that no reader receives, and thus never acknowledges. */
+    public void releaseUnreadableEvents() {
+        long firstOffset = inbox.getFirstOffset();
+        if (subscriptions.isEmpty()
+                || inbox.getEventCount() == 0
+                || store.isMessage(inbox.getReference(firstOffset))
+                || subscriptions.stream().noneMatch(subscription -> subscription.cursor() == firstOffset)) {
+            return;
+        }
+        long messageOffset = inbox.findMessage(firstOffset);
+        subscriptions = subscriptions.stream()
+                .map(subscription -> subscription.withCursor(
+                        Math.max(subscription.cursor(), messageOffset), subscription.idleMinutes()))
+                .toList();
+        releaseConsumedEvents();
     }
 
     /** Returns messages with which another node can warm the groups' code, if the mailbox is busy enough to need it. */

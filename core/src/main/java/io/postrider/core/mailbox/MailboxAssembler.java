@@ -74,6 +74,7 @@ public final class MailboxAssembler {
         mailbox.moveHold = header.moveHold();
         mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
         mailbox.timerUsage = header.timerUsage();
+        mailbox.downstreamTimeoutMs = header.downstreamTimeoutMs();
         mailbox.formatVersion = header.formatVersion();
         mailbox.deleting = header.deleting();
         mailbox.controller = header.controller();
@@ -103,6 +104,7 @@ public final class MailboxAssembler {
                         replacement.keepsBriefcase()))
                 .toList());
         group.setTimers(image.timers());
+        group.addLoggedRunTimes(image.runTimes());
         return group;
     }
 

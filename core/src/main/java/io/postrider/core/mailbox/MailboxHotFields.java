@@ -112,6 +112,9 @@ public abstract class MailboxHotFields extends MailboxExecution {
             group.failedOffset = Group.NONE;
         }
         if (hasPredictions()) {
+            for (Group group : groups) {
+                group.mispredictedOffset = Math.min(group.mispredictedOffset, getNextOffset());
+            }
             super.discardPredictions();
             selectedPredictedCount = 0;
             channels.asList().forEach(channel -> channel.unselectedPredictedCount = 0);

@@ -7,13 +7,12 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
     /** Replaces {@link Mailbox#moveHold} once the leader has refused messages. */
     public @Nullable TimerHold refusalHold;
 
-    // The last Silence that a message ended, and that message's offset. silenceMs is 0 if there is none. These are
-    // plain fields because an object for each would survive collections.
-    public int silenceMs;
-    public int silenceChannelId;
-    public long silenceSequence;
-    public long silenceOffset;
-    public long silenceEndMs;
+    /** Null unless a recent message has ended a silence that matters downstream. */
+    public @Nullable RelayedSilences relayedSilences;
+
+    // The timeout that this leader has announced to the sources of the channels up to that id.
+    public long announcedTimeoutMs;
+    public int announcedChannelId;
 
     /** The bytes that are counted in the node's budget. */
     public long chargedOutboxBytes;

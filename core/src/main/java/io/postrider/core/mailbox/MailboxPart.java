@@ -47,7 +47,8 @@ public sealed interface MailboxPart {
             long missedMessageCount,
             long lastMessageClockMs,
             TimerUsage timerUsage,
-            int formatVersion)
+            int formatVersion,
+            long downstreamTimeoutMs)
             implements MailboxPart {}
 
     @Tag(2)
@@ -87,7 +88,8 @@ public sealed interface MailboxPart {
             long detachOffset,
             List<RequestId> detachRequests,
             List<ReplacementImage> replacements,
-            List<Timer> timers) {}
+            List<Timer> timers,
+            List<RunTime> runTimes) {}
 
     record ReplacementImage(long offset, DefinitionReference definition, boolean keepsBriefcase) {}
 

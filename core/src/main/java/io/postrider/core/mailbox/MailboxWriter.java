@@ -105,7 +105,8 @@ public final class MailboxWriter {
                     group.getDetachOffset(),
                     group.detachRequests,
                     replacements,
-                    List.copyOf(group.getTimers())));
+                    List.copyOf(group.getTimers()),
+                    group.getLoggedRunTimes()));
         }
         output.accept(new MailboxPart.Header(
                 mailbox.epoch,
@@ -132,7 +133,8 @@ public final class MailboxWriter {
                 mailbox.missedMessageCount,
                 mailbox.lastMessageClockMs,
                 mailbox.timerUsage,
-                mailbox.formatVersion));
+                mailbox.formatVersion,
+                mailbox.downstreamTimeoutMs));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

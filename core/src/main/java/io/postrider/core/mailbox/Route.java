@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The sends of an outbox to one destination. Its channel is committed before any message is sent on it. */
@@ -21,8 +22,8 @@ public final class Route {
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
-    /** The silence of a sender upstream that a proposed send ends. Not replicated. */
-    public @Nullable Silence silence;
+    /** The silences of senders upstream, by the sequence of the send that ends each, on the mailbox's clock. Not replicated. */
+    private @Nullable TreeMap<Long, Silence> silences;
 
     /** The stored form, without the entries. */
     public record Image(
@@ -35,6 +36,34 @@ public final class Route {
         channelId = image.channelId();
         deliveredSequence = image.deliveredSequence();
         idleMinutes = image.idleMinutes();
+    }
+
+    public void addSilence(Silence silence) {
+        silences = silences == null ? new TreeMap<>() : silences;
+        silences.headMap(deliveredSequence, true).clear();
+        silences.put(silence.sequence(), silence);
+    }
+
+    public @Nullable Silence findSilence(long sequence) {
+        return silences == null ? null : silences.get(sequence);
+    }
+
+    public void clearSilences() {
+        silences = null;
+    }
+
+    /** Returns the last send whose cause may have left its client by {@code sentMs} on the mailbox's clock. */
+    public long findLastSequence(long sentMs) {
+        long lastSequence = deliveredSequence + entries.size();
+        if (silences != null) {
+            for (Silence silence : silences.subMap(deliveredSequence, false, lastSequence, true)
+                    .values()) {
+                if (silence.endMs() > sentMs) {
+                    return silence.sequence() - 1;
+                }
+            }
+        }
+        return lastSequence;
     }
 
     Image toImage() {

@@ -87,7 +87,7 @@ final class ShardLeader implements ShardListener {
         ShardState state = leadership.state;
         for (Mailbox mailbox : state.getMailboxes()) {
             for (Group group : mailbox.groups) {
-                group.mayRepeatRuns = group.error == null;
+                group.inheritedOffset = mailbox.inbox.getNextOffset();
             }
             onMailboxAdded(mailbox);
         }
@@ -101,7 +101,8 @@ final class ShardLeader implements ShardListener {
         for (Mailbox mailbox : leadership.state.getMailboxes()) {
             mailbox.scheduled = false;
             mailbox.watched = false;
-            mailbox.silenceMs = 0;
+            mailbox.relayedSilences = null;
+            mailbox.announcedTimeoutMs = 0;
             mailbox.changeTracker = null;
             mailbox.discardPredictions();
             for (Group group : mailbox.groups) {
@@ -203,6 +204,7 @@ final class ShardLeader implements ShardListener {
         outboxes.onMailboxChanged(mailbox);
         leadership.growth.onMailboxChanged(mailbox);
         reporter.onMailboxChanged(mailbox);
+        timers.announcer.onMailboxChanged(mailbox);
         moves.onMailboxChanged(mailbox);
         if (mailbox.watched) {
             operations.wakeItems(mailbox.id);

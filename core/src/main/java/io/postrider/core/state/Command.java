@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.mailbox.TimerUsage;
@@ -151,6 +152,10 @@ public sealed interface Command {
     @Tag(42)
     record SkipMessage(RunId run, String message, String stack) implements RunCommand {}
 
+    /** Keeps the times of uncommitted runs until their commit, so that a repetition sets the same timers. */
+    @Tag(140)
+    record RecordRunTimes(RunId run, List<RunTime> ranges) implements RunCommand {}
+
     /** Gives the backlog of a failing group to its pending replacements. */
     @Tag(130)
     record AdvanceReplacements(RunId run) implements RunCommand {}
@@ -243,6 +248,10 @@ public sealed interface Command {
     /** Lowers the mailbox's shortest timeout to {@code timeoutMs} unless that is 0, and advances its {@link TimerUsage}. */
     @Tag(92)
     record RecordTimeout(long mailboxId, long timeoutMs, TimerUsage usage) implements Command {}
+
+    /** Lowers the shortest timeout of the watchdogs downstream of the mailbox. */
+    @Tag(141)
+    record RecordDownstreamTimeout(long mailboxId, long timeoutMs) implements Command {}
 
     /** Frees the acknowledged messages that a mailbox keeps for its first group. */
     @Tag(90)

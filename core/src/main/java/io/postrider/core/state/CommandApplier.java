@@ -53,6 +53,7 @@ public final class CommandApplier {
         if (state.formatVersion > previousVersion) {
             new Format2Migration(state).migrateMailboxes();
         }
+        state.clockMapping = state.clockMapping.addEntry(state.timeMs, state.clockMs);
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
@@ -93,6 +94,7 @@ public final class CommandApplier {
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
             case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);
+            case Command.RecordDownstreamTimeout timeout -> TimerApplier.recordDownstreamTimeout(state, timeout);
             case Command.RecordTimeout timeout -> TimerApplier.recordTimeout(state, timeout);
             case Command.InstallMailboxes install -> installMailboxes(install.request());
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());

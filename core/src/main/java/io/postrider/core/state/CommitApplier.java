@@ -66,6 +66,7 @@ final class CommitApplier {
         group.version++;
         switch (command) {
             case Command.Commit commit -> applyCommit(group, commit);
+            case Command.RecordRunTimes times -> group.addLoggedRunTimes(times.ranges());
             case Command.AdvanceReplacements _ -> groups.makeReplacementsDue(group);
             case Command.SkipMessage skip ->
                 GroupLifecycle.skipMessage(group, Failures.createError(group, skip.message(), skip.stack()));
@@ -85,6 +86,7 @@ final class CommitApplier {
         // A lifecycle handler runs before the event at the cursor.
         long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
         group.cursor = commit.nextOffset();
+        group.releaseRunTimes();
         group.failureCount = 0;
         BriefcaseChange briefcase = commit.briefcase();
         if (briefcase != null) {

@@ -58,6 +58,8 @@ public final class ShardState {
     /** The monotonic clock of the last entry. Each leader continues it. */
     public long clockMs;
 
+    public ClockMapping clockMapping = ClockMapping.NONE;
+
     /** Whether the entry that is being applied has format 1. */
     boolean isFormat1Entry;
 
@@ -188,6 +190,9 @@ public final class ShardState {
             deleteMailbox(mailbox);
         } else {
             mailbox.releaseConsumedEvents();
+            if (formatVersion >= 3) {
+                mailbox.releaseUnreadableEvents();
+            }
             listener.onMailboxChanged(mailbox);
         }
     }

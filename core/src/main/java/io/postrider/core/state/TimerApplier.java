@@ -42,6 +42,15 @@ final class TimerApplier {
         if (command.usage().compareTo(mailbox.timerUsage) > 0) {
             mailbox.timerUsage = command.usage();
         }
+        state.listener.onMailboxChanged(mailbox);
+    }
+
+    static void recordDownstreamTimeout(ShardState state, Command.RecordDownstreamTimeout command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && mailbox.isShorterDownstreamTimeout(command.timeoutMs())) {
+            mailbox.downstreamTimeoutMs = command.timeoutMs();
+            state.listener.onMailboxChanged(mailbox);
+        }
     }
 
     static void applyChange(Group group, TimerChange change) {

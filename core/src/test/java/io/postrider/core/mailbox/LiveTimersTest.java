@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,7 +37,7 @@ class LiveTimersTest {
                     expected.remove(name);
                 }
                 default -> {
-                    timers.setTimer(name, timeMs, 0, SenderMask.EMPTY);
+                    timers.setTimer(new Effect.SetTimer(name, timeMs, false), new RunTime(0, 0, 0), SenderMask.EMPTY);
                     expected.put(name, timeMs);
                 }
             }

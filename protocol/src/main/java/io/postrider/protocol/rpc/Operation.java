@@ -71,14 +71,30 @@ public sealed interface Operation {
     record Locate() implements Read {}
 
     /**
-     * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent at the first attempt, and
-     * {@code destination} has accepted the resulting sends.
+     * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and
+     * {@code destination} has accepted the resulting sends. With an empty {@code destination} it only lists the sources.
      *
      * @param maxHubSourceCount a hub with up to this many sources awaits them itself, once for all callers, and lists none
+     * @param maxIdleMinutes unused since format 3
+     * @param awaitsClients false if an earlier query has shown that their messages are accepted
      */
     @Tag(40)
-    record AwaitForwarding(String destination, int maxUpstreamCount, int maxHubSourceCount, long maxIdleMinutes)
+    record AwaitForwarding(
+            String destination,
+            int maxUpstreamCount,
+            int maxHubSourceCount,
+            long maxIdleMinutes,
+            long ageMs,
+            boolean awaitsClients)
             implements Read {}
+
+    /** Returns once the mailbox has recorded that a watchdog with {@code timeoutMs} lies downstream. */
+    @Tag(140)
+    record AnnounceTimeout(long timeoutMs) implements Read {}
+
+    /** Gives the leader a watermark, on the mailbox's clock, that an earlier owner has obtained from the mailboxes upstream. */
+    @Tag(141)
+    record AdvanceWatermark(long timeMs) implements Read {}
 
     /** Returns {@code Described}. */
     @Tag(5)

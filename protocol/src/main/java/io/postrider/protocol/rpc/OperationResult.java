@@ -111,9 +111,28 @@ public sealed interface OperationResult
     @Tag(11)
     record DeadLetters(List<DeadLetter> deadLetters) implements OperationResult {}
 
-    /** Some mailboxes that have recently sent to the answering one. */
+    /**
+     * The answer to {@code AwaitForwarding}.
+     *
+     * @param upstreamMailboxes some mailboxes that send to the answering one
+     * @param handledPositions for each of those, the last message that the answer covers; empty if that is unknown
+     * @param deliveredPosition the last send that the answer covers, or null if the caller must ask again with a current age
+     */
     @Tag(40)
-    record Forwarded(List<String> upstreamMailboxes) implements OperationResult {}
+    record Forwarded(
+            List<String> upstreamMailboxes,
+            List<ChannelPosition> handledPositions,
+            @Nullable ChannelPosition deliveredPosition)
+            implements OperationResult {}
+
+    /** A message from one mailbox to another. */
+    record ChannelPosition(int channelId, long sequence) {
+        public static final ChannelPosition START = new ChannelPosition(0, 0);
+
+        public boolean isAfter(ChannelPosition other) {
+            return sequence > 0 && (channelId != other.channelId || sequence > other.sequence);
+        }
+    }
 
     @Tag(12)
     record Counted(long count) implements OperationResult {}

@@ -76,18 +76,18 @@ final class MessageBuffer {
     }
 
     /** Writes unsent messages until they reach {@code targetBytes}, marks them as sent and returns their count. */
-    int writeUnsent(ByteWriter writer, int targetBytes) {
+    int writeUnsent(ByteWriter writer, int targetBytes, long maxCount) {
         byte[] array = getArray();
         int position = startPosition + sentBytes;
         int length = byteCount - sentBytes;
         int count = messageCount - sentCount;
-        if (length > targetBytes) {
+        if (length > targetBytes || count > maxCount) {
             length = 0;
             count = 0;
             do {
                 length += Integer.BYTES + LittleEndian.getInt(array, position + length);
                 count++;
-            } while (length < targetBytes);
+            } while (length < targetBytes && count < maxCount);
         }
         writer.writeRaw(array, position, length);
         sentBytes += length;

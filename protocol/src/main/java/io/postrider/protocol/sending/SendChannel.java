@@ -77,6 +77,9 @@ public final class SendChannel extends MailboxTracker
 
     private long lastSendMs = Long.MIN_VALUE / 2;
     private @Nullable PendingSilence lastSilence;
+    // The client's stalled time at the last message, and when all messages were last acknowledged.
+    private long stalledAtSendMs;
+    private long stalledAtAcknowledgementMs = Long.MAX_VALUE;
 
     /** The application's blocked time at the last message, or when timers last finished waiting for it. */
     private long coveredBlockedMs = Long.MAX_VALUE;
@@ -186,10 +189,14 @@ public final class SendChannel extends MailboxTracker
 
     private void measureSilence() {
         long nowMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
-        long silenceMs = nowMs - Math.max(lastSendMs, context.stalls.lastStallMs);
+        long stalledMs = context.stalls.getStalledMs();
+        long silenceMs = nowMs - lastSendMs - (stalledMs - stalledAtSendMs);
         if (silenceMs >= DataRequest.EndedSilence.MIN_DURATION_MS && !context.reporter.isGateway) {
-            markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs);
+            // Without the stalls since its timer was set, the application might have sent that much earlier.
+            long delayMs = buffer.isEmpty() ? Math.max(0, stalledMs - stalledAtAcknowledgementMs) : 0;
+            markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs - delayMs);
         }
+        stalledAtSendMs = stalledMs;
         lastSendMs = nowMs;
 
         context.stalls.recordSend(nowMs);
@@ -327,7 +334,8 @@ public final class SendChannel extends MailboxTracker
         }
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
         int position = writer.reserve(MessageRun.HEADER_BYTES);
-        int messageCount = buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes));
+        int messageCount =
+                buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes), countRunMessages(firstSequence));
         MessageRun.putHeader(writer.getArray(), position, getMailboxId(), firstSequence, channelId, messageCount);
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
@@ -347,6 +355,19 @@ public final class SendChannel extends MailboxTracker
             joinQueue();
         }
         return messageCount;
+    }
+
+    /** An outbox starts a run at each silence, because the owner defers whole runs and must accept the earlier messages. */
+    private long countRunMessages(long firstSequence) {
+        long count = Long.MAX_VALUE;
+        if (session == null) {
+            for (PendingSilence silence = lastSilence;
+                    silence != null && silence.sequence() > firstSequence;
+                    silence = silence.previous()) {
+                count = silence.sequence() - firstSequence;
+            }
+        }
+        return count;
     }
 
     /** Records that a run is no longer in flight. Either sequence may be 0, which says nothing. */
@@ -386,6 +407,7 @@ public final class SendChannel extends MailboxTracker
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
         if (session != null && buffer.isEmpty()) {
+            stalledAtAcknowledgementMs = context.stalls.getStalledMs();
             context.stalls.removeWaitingChannel();
         }
         if (queuedShardId == NOT_QUEUED) {

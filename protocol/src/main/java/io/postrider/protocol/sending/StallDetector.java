@@ -11,8 +11,6 @@ final class StallDetector {
     private static final int CHECK_INTERVAL_MS = 50;
     private static final int MIN_STALL_MS = 100;
 
-    long lastStallMs = Long.MIN_VALUE / 2;
-
     private final EventLoop loop;
     private final CoalescedTask check;
     private int waitingChannelCount;
@@ -21,6 +19,8 @@ final class StallDetector {
     /** The time of the last message on any channel. */
     private long lastSendMs;
 
+    private long lastStallMs = Long.MIN_VALUE / 2;
+    private long stalledMs;
     private long endedStallsMs;
     private long currentStallMs;
 
@@ -36,11 +36,15 @@ final class StallDetector {
         return endedStallsMs + currentStallMs;
     }
 
+    /** Returns the total time of all stalls, including those that {@link #getBlockedMs} omits. */
+    long getStalledMs() {
+        return stalledMs;
+    }
+
+    /** The application has not been blocked so far, but it may block later in the same stall. */
     void recordSend(long nowMs) {
         lastSendMs = nowMs;
-        if (currentStallMs > 0) {
-            ignoreStall();
-        }
+        currentStallMs = 0;
     }
 
     /** Counts no blocked time until all messages are acknowledged. */
@@ -70,8 +74,10 @@ final class StallDetector {
             check.request();
             // A late check follows a pause of this process, which is a silence.
             if (nowMs - lastSendMs >= MIN_STALL_MS && nowMs - lastCheckMs < CHECK_INTERVAL_MS + MIN_STALL_MS) {
+                long elapsedMs = nowMs - Math.max(Math.max(lastSendMs, lastStallMs), lastCheckMs - MIN_STALL_MS);
                 lastStallMs = nowMs;
-                currentStallMs += isStallIgnored ? 0 : nowMs - (currentStallMs == 0 ? lastSendMs : lastCheckMs);
+                stalledMs += elapsedMs;
+                currentStallMs += isStallIgnored ? 0 : elapsedMs;
             }
         }
         lastCheckMs = nowMs;

@@ -59,7 +59,7 @@ final class MessageBufferTest {
         ByteWriter actual = new ByteWriter();
         model.buffer().markAllUnsent();
         while (model.buffer().getSentCount() < model.buffer().getMessageCount()) {
-            model.buffer().writeUnsent(actual, 1000);
+            model.buffer().writeUnsent(actual, 1000, Long.MAX_VALUE);
         }
         assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
     }

@@ -12,6 +12,7 @@ import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,10 +26,18 @@ final class TimerChecker extends Checker {
     private final Map<TimerKey, PendingTimer> timers = new LinkedHashMap<>();
 
     private final Map<MessageKey, Acceptance> acceptances = new HashMap<>();
+    private final Map<RunKey, Long> firstRunTimesMs = new HashMap<>();
     private int shardId;
     private long term;
 
     private record MessageKey(MailboxHistory mailbox, long offset) {}
+
+    private record RunKey(String group, ByteBuffer body, long offset) {
+        static RunKey of(Run run, ReceivedMessage message) {
+            return new RunKey(
+                    run.getInvocation().definition().name(), ByteBuffer.wrap(message.body()), message.offset());
+        }
+    }
 
     private record Acceptance(int shardId, long term, long sendTimeMs) {}
 
@@ -53,19 +62,30 @@ final class TimerChecker extends Checker {
                 new Acceptance(shardId, term, history.getSendTimeMs(message)));
     }
 
-    /** A run that only changes timers counts from its message's proposal, if that preceded a change of leader. */
+    @Override
+    void onRunExecuted(Run run) {
+        ReceivedMessage message = run.getInvocation().message();
+        if (message != null) {
+            firstRunTimesMs.putIfAbsent(RunKey.of(run, message), run.getStartMs());
+        }
+    }
+
+    /**
+     * A run that only changes timers counts from the first run of its message, or from that message's proposal if it preceded a
+     * change of leader.
+     */
     private long findStartMs(GroupHistory group, Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        Acceptance acceptance =
-                message == null ? null : acceptances.get(new MessageKey(group.mailbox, message.offset()));
-        return acceptance != null
-                        && acceptance.shardId() == shardId
-                        && acceptance.term() < term
-                        && run.getEffects().stream()
-                                .allMatch(effect ->
-                                        effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer)
+        if (message == null
+                || !run.getEffects().stream()
+                        .allMatch(
+                                effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer)) {
+            return run.getStartMs();
+        }
+        Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
+        return acceptance != null && acceptance.shardId() == shardId && acceptance.term() < term
                 ? acceptance.sendTimeMs()
-                : run.getStartMs();
+                : firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
     }
 
     @Override

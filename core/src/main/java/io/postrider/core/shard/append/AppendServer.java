@@ -31,7 +31,6 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -143,7 +142,7 @@ public final class AppendServer {
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
         if (queuedBytes > MAX_QUEUED_BYTES) {
-            proposeExcept(batch, Set.of(), _ -> Reason.THROTTLED);
+            proposeExcept(batch, Map.of(), _ -> Reason.THROTTLED);
         } else {
             (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
             queuedBytes += runs.length();
@@ -183,9 +182,10 @@ public final class AppendServer {
             leadership.counters.stages.startWait(
                     isFromOutbox ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING, batch.arrivalNs());
             long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
-            Set<ChannelKey> deferred = scheduler.timers.gate.findDeferredChannels(batch.request(), batch.getDevice());
+            Map<ChannelKey, Long> deferred =
+                    scheduler.timers.gate.findDeferredChannels(batch.request(), batch.getDevice());
             if (leadership.log.isDiskFull()) {
-                proposeExcept(batch, Set.of(), _ -> Reason.DISK_FULL);
+                proposeExcept(batch, Map.of(), _ -> Reason.DISK_FULL);
             } else if (deferred.isEmpty()
                     && moves.throttledMailboxIds.isEmpty()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
@@ -277,7 +277,7 @@ public final class AppendServer {
     }
 
     /** Refuses the runs of {@code deferred} and of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
-    private void proposeExcept(Batch batch, Set<ChannelKey> deferred, LongFunction<@Nullable Reason> findReason) {
+    private void proposeExcept(Batch batch, Map<ChannelKey, Long> deferred, LongFunction<@Nullable Reason> findReason) {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
         SplitBatch split = new SplitBatch(batch.responder());
@@ -285,7 +285,10 @@ public final class AppendServer {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
-            Reason reason = !deferred.isEmpty() && deferred.contains(new ChannelKey(mailboxId, channelId))
+            long endSequence = LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)
+                    + LittleEndian.getInt(array, position + MessageRun.MESSAGE_COUNT);
+            Reason reason = !deferred.isEmpty()
+                            && endSequence > deferred.getOrDefault(new ChannelKey(mailboxId, channelId), Long.MAX_VALUE)
                     ? Reason.TIMER_DUE
                     : findReason.apply(mailboxId);
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);

@@ -4,7 +4,6 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.scheduling.LanePolicy;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
 import io.postrider.protocol.codec.Slice;
@@ -173,7 +172,7 @@ public final class OutgoingMove {
             roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
-        } else if (TimerDriver.hasStarvedTimer(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS) {
+        } else if (driver.scheduler.timers.hasStarvedTimer(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS) {
             lastHandlerWaitMs = leadership.getMonotonicMs();
         } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
             hasAwaitedGap = true;

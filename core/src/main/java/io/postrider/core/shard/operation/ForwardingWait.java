@@ -11,6 +11,8 @@ import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.UpstreamWatermarks;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,22 +40,55 @@ final class ForwardingWait {
     /** Returns null while the item must wait. */
     @Nullable
     OperationResult evaluateItem(Item item, Mailbox relay, Operation.AwaitForwarding operation) {
+        if (operation.destination().isEmpty()) {
+            return createAnswer(item, relay, operation, null);
+        }
         Route route = relay.outbox == null ? null : relay.outbox.findRoute(operation.destination());
         if (getStage(item) == 0) {
-            startStage(item, relay, ACCEPTANCE, leadership.clock.getNowMs() + relay.clockOffsetMs);
+            item.sentMs = leadership.clock.getNowMs() + relay.clockOffsetMs - Math.max(0, operation.ageMs());
+            startStage(item, relay, ACCEPTANCE, item.sentMs);
         }
         restartStallTimeout(item, relay);
         if (getStage(item) == ACCEPTANCE
-                && ((isStalled(item, relay) && scheduler.timers.isRefusingMessages(relay))
+                && (!operation.awaitsClients()
+                        || (isStalled(item, relay) && scheduler.timers.isRefusingMessages(relay))
                         || scheduler.timers.awaitAcceptance(relay, operation, getTarget(item)))) {
+            item.sourcePositions = UpstreamWatermarks.readSourcePositions(relay, operation);
             startStage(item, relay, HANDLING, relay.inbox.getNextOffset());
         }
         if (getStage(item) == HANDLING && (awaitHandlers(relay, getTarget(item)) || isStalled(item, relay))) {
-            startStage(item, relay, DELIVERY, route == null ? 0 : route.deliveredSequence + route.entries.size());
+            startStage(item, relay, DELIVERY, route == null ? 0 : route.findLastSequence(item.sentMs));
         }
-        return getStage(item) == DELIVERY && (route == null || isDelivered(route, getTarget(item)))
-                ? new OperationResult.Forwarded(UpstreamWatermarks.listUpstreamMailboxes(relay, operation))
+        if (getStage(item) != DELIVERY) {
+            return null;
+        }
+        if (route == null || isDelivered(route, getTarget(item))) {
+            return createAnswer(
+                    item,
+                    relay,
+                    operation,
+                    new OperationResult.ChannelPosition(route == null ? 0 : route.channelId, getTarget(item)));
+        }
+        // A send that ends a silence may be waiting for the caller, and only a first attempt can exclude it.
+        return item.sentMs == Long.MAX_VALUE && route.findSilence(route.deliveredSequence + 1) != null
+                ? createAnswer(item, relay, operation, null)
                 : null;
+    }
+
+    private static OperationResult createAnswer(
+            Item item,
+            Mailbox relay,
+            Operation.AwaitForwarding operation,
+            OperationResult.@Nullable ChannelPosition delivered) {
+        Map<String, OperationResult.ChannelPosition> handled = item.sourcePositions;
+        return handled == null
+                ? new OperationResult.Forwarded(
+                        List.copyOf(UpstreamWatermarks.readSourcePositions(relay, operation)
+                                .keySet()),
+                        List.of(),
+                        delivered)
+                : new OperationResult.Forwarded(
+                        List.copyOf(handled.keySet()), List.copyOf(handled.values()), delivered);
     }
 
     private boolean awaitHandlers(Mailbox relay, long targetOffset) {

@@ -15,6 +15,7 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,13 @@ final class HeldRequest {
 
         /** The offset up to which a {@link ForwardingWait} last saw the relay's events handled. */
         long handledOffset = Long.MAX_VALUE;
+
+        /** The time for which a {@link ForwardingWait} asks, on the mailbox's clock. Only its first attempt knows it. */
+        long sentMs = Long.MAX_VALUE;
+
+        /** The relay's sources when this attempt began to wait for its handlers. */
+        @Nullable
+        Map<String, OperationResult.ChannelPosition> sourcePositions;
 
         /** The device whose patterns have not yet been compared with the mailbox's name. */
         @Nullable

@@ -130,6 +130,12 @@ public final class OperationEvaluator {
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
+            case Operation.AnnounceTimeout(long timeoutMs) ->
+                scheduler.timers.announcer.awaitRecord(mailbox, timeoutMs) ? OperationResult.COMPLETED : null;
+            case Operation.AdvanceWatermark(long timeMs) -> {
+                scheduler.timers.advanceUpstreamWatermark(mailbox, timeMs);
+                yield OperationResult.COMPLETED;
+            }
             case Operation.Describe(boolean isDetailed) ->
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));

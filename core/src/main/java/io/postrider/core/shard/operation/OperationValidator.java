@@ -98,7 +98,10 @@ final class OperationValidator {
                     Operation.Poll _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;
-            case Operation.Refuse _, Operation.ReleaseRoute _ -> Role.NODE;
+            case Operation.Refuse _,
+                    Operation.AnnounceTimeout _,
+                    Operation.AdvanceWatermark _,
+                    Operation.ReleaseRoute _ -> Role.NODE;
             default -> Role.OPERATOR;
         };
     }

@@ -230,6 +230,6 @@ public final class OutboxDriver {
             route.sender.cancel();
         }
         route.sender = null;
-        route.silence = null;
+        route.clearSilences();
     }
 }

@@ -185,10 +185,10 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void sendEntry(ClusterAccess.OutboundChannel destination, OutboxEntry entry) {
         sentSequence++;
-        Silence silence = route.silence;
-        if (silence != null && silence.sequence() == sentSequence) {
-            route.silence = null;
-            destination.markSilence(silence.durationMs(), leadership.clock.toMonotonicMs(silence.endMs()));
+        Silence silence = route.findSilence(sentSequence);
+        if (silence != null) {
+            destination.markSilence(
+                    silence.durationMs(), leadership.clock.toMonotonicMs(silence.endMs() - mailbox.clockOffsetMs));
         }
         destination.send(((Effect.Send) entry.effect()).body());
     }

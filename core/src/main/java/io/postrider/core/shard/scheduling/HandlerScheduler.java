@@ -299,16 +299,18 @@ public final class HandlerScheduler {
         LiveTimers expiring = task.handler == Handler.TIMER ? group.getLiveTimers() : null;
         List<Effect> otherEffects = List.of();
         String refusal = null;
-        long startMs = timers.findStartMs(group, task.handler, effects, nowMs);
+        int messageCount = task.handler == Handler.MESSAGE ? runCount : 0;
+        long startMs = leadership.timerStarts.findStartMs(group, messageCount, effects, nowMs);
         int senderMask = task.handler == Handler.MESSAGE && TimerDriver.hasTimerEffect(effects)
                 ? SenderMask.hashRecords(lane.batch.records.getArray(), task.recordPosition, runCount)
                 : SenderMask.EMPTY;
-        if (expiring != null || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs, senderMask))) {
+        if (expiring != null
+                || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs, senderMask, messageCount))) {
             int previousTimerCount = group.getLiveTimerCount();
             if (expiring != null) {
                 timers.completeExpirations(group, task.timerNames.subList(0, runCount));
             }
-            otherEffects = timers.applyEffects(group, effects, startMs, senderMask);
+            otherEffects = timers.applyEffects(group, effects, startMs, senderMask, messageCount);
             refusal = leadership.growth.reserveTimers(previousTimerCount, group.getLiveTimerCount());
         }
         if (refusal != null) {

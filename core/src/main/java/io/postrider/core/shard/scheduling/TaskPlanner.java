@@ -11,6 +11,7 @@ import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.shard.term.TimerStarts;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.runtime.EventLoop;
@@ -31,6 +32,7 @@ final class TaskPlanner {
     private final long commitBytes;
     private final GrowthControl growth;
     private final ShardClock clock;
+    private final TimerStarts timerStarts;
     // The groups of a mailbox are usually planned in succession and need the same messages.
     private @Nullable Mailbox copiedMailbox;
     private long copiedFirstOffset;
@@ -46,6 +48,7 @@ final class TaskPlanner {
                 Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
         growth = leadership.growth;
         clock = leadership.clock;
+        timerStarts = leadership.timerStarts;
     }
 
     void startBatch() {
@@ -70,6 +73,10 @@ final class TaskPlanner {
         }
         for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
+                if (group.mailbox.relayedSilences != null
+                        && group.mailbox.relayedSilences.awaitsCommits(group.executedOffset)) {
+                    return null;
+                }
                 return addMessageTask(
                         group, Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)));
             }
@@ -123,19 +130,12 @@ final class TaskPlanner {
             return null;
         }
         int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
-        List<String> names = group.getLiveTimers()
-                .beginExpirations(tick.sequence(), clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
+        List<String> names = group.beginExpirations(tick, clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
         if (names.isEmpty()) {
             return null;
         }
-        // Offsets track the uncommitted runs, so a task that may leave the group at the tick commits.
-        WorkBatch.Task task = addTask(
-                group,
-                Handler.TIMER,
-                names.size(),
-                names.size() == limit
-                        || group.getLiveTimers().isCatchingUp()
-                        || isCommitDue(group, group.executedOffset + 1));
+        // The next period of a repeating timer starts now, which a repeated task could not reproduce.
+        WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), true);
         task.nowMs = tick.acceptedAtMs();
         task.timerNames = names;
         return task;
@@ -144,9 +144,12 @@ final class TaskPlanner {
     private WorkBatch.Task addMessageTask(Group group, long endOffset) {
         long offset = group.executedOffset;
         boolean precedesStepEnd = offset < group.stepEndOffset;
-        long limit = Math.min(endOffset - offset, LanePolicy.getRunLimit(group));
+        long limit = Math.min(timerStarts.limitTask(group, endOffset) - offset, LanePolicy.getRunLimit(group));
         if (precedesStepEnd) {
             limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
+        }
+        if (group.mailbox.relayedSilences != null) {
+            limit = group.mailbox.relayedSilences.limitTask(offset, offset + limit) - offset;
         }
         if (copiedMailbox != group.mailbox || copiedFirstOffset != offset) {
             copyMessages(group.mailbox, offset, (int) limit);

@@ -38,6 +38,7 @@ public final class Leadership {
 
     public final GrowthControl growth;
     public final ShardClock clock;
+    public final TimerStarts timerStarts;
     public final EntryBuffer entries;
     public final PendingCommits pendingCommits;
     public final CodeServer codes;
@@ -66,6 +67,7 @@ public final class Leadership {
         this.term = term;
         this.counters = counters;
         clock = new ShardClock(this, idleMs);
+        timerStarts = new TimerStarts(this);
         growth = new GrowthControl(this);
         entries = new EntryBuffer(this);
         pendingCommits = new PendingCommits(entries, growth.budget);

@@ -21,9 +21,14 @@ final class SenderWatermarks extends WatermarkSource {
 
     private final ClientQueryBatcher queries;
 
-    SenderWatermarks(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener) {
-        super(leadership, gate, listener);
-        queries = new ClientQueryBatcher(leadership);
+    SenderWatermarks(
+            Leadership leadership,
+            SilenceGate gate,
+            Consumer<Mailbox> listener,
+            int toleranceMs,
+            ClientQueryBatcher queries) {
+        super(leadership, gate, listener, toleranceMs);
+        this.queries = queries;
     }
 
     @Override
@@ -98,7 +103,8 @@ final class SenderWatermarks extends WatermarkSource {
             if (channel == null
                     || channel.getLastSequence() >= targetSequence
                     || stalledMs > TimerDriver.MAX_OUTAGE_MS
-                    || !round.isOpen()) {
+                    || !round.isOpen()
+                    || !round.needsQuery(channel)) {
                 if (--round.openQueryCount == 0) {
                     onComplete.run();
                 }

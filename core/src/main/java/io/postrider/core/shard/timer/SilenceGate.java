@@ -6,21 +6,23 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.mailbox.RelayedSilences;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
-import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SilenceGate {
     /** Exceeds the holds and the timeout of a client. After it, accepting messages matters more than their order with a timer. */
-    private static final int MAX_DEFERRAL_MS = 10_000;
+    static final int MAX_DEFERRAL_MS = 10_000;
 
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
@@ -40,21 +42,27 @@ public final class SilenceGate {
     private final Predicate<Mailbox> awaitsSenders;
     private final Consumer<Mailbox> onDeferral;
     private final Prefetcher prefetcher = new Prefetcher();
-    private final Long2ObjectOpenHashMap<Deferral> deferrals = new Long2ObjectOpenHashMap<>();
-
-    /** The silences, by channel id, whose messages have waited since {@code startMs} for the timers that were due then. */
-    private record Deferral(long startMs, Int2ObjectOpenHashMap<Silence> silences) {}
+    private final SilenceOrdering ordering;
+    /** The silences of each mailbox's deferred messages, by channel id. */
+    private final Long2ObjectOpenHashMap<Int2ObjectOpenHashMap<Silence>> deferrals = new Long2ObjectOpenHashMap<>();
+    /** Since when each mailbox's messages have waited for the timers that were due then. */
+    private final Long2LongOpenHashMap deferralStartsMs = new Long2LongOpenHashMap();
 
     /** {@code onDeferral} gets a mailbox whose timers must no longer wait for a channel. */
-    SilenceGate(Leadership leadership, Predicate<Mailbox> awaitsSenders, Consumer<Mailbox> onDeferral) {
+    SilenceGate(
+            Leadership leadership,
+            Predicate<Mailbox> awaitsSenders,
+            Consumer<Mailbox> onDeferral,
+            SilenceOrdering ordering) {
+        this.ordering = ordering;
         this.awaitsSenders = awaitsSenders;
         this.leadership = leadership;
         this.onDeferral = onDeferral;
     }
 
-    /** Returns the channels whose runs must be sent again. {@code device} is the name of a device's token, or empty. */
-    public Set<ChannelKey> findDeferredChannels(DataRequest.Append append, String device) {
-        Set<ChannelKey> deferred = Set.of();
+    /** Returns the sequence from which each channel must send again. {@code device} is the name of a device's token, or empty. */
+    public Map<ChannelKey, Long> findDeferredChannels(DataRequest.Append append, String device) {
+        Map<ChannelKey, Long> deferred = Map.of();
         DataResponse.LeaderTime time = append.sentAfter();
         List<DataRequest.EndedSilence> silences = append.silences();
         @Nullable Mailbox[] mailboxes = new Mailbox[Math.min(silences.size(), Prefetcher.BATCH_SIZE)];
@@ -67,8 +75,8 @@ public final class SilenceGate {
             long endMs = time != null && time.term() == leadership.term ? time.clockMs() - ended.ageMs() : UNKNOWN_TIME;
             Silence silence = new Silence(ended.sequence(), ended.durationMs(), endMs);
             if (mailbox != null && !admitMessage(mailbox, ended.channelId(), device, silence)) {
-                deferred = deferred.isEmpty() ? new HashSet<>() : deferred;
-                deferred.add(new ChannelKey(ended.mailboxId(), ended.channelId()));
+                deferred = deferred.isEmpty() ? new HashMap<>() : deferred;
+                deferred.merge(new ChannelKey(ended.mailboxId(), ended.channelId()), ended.sequence(), Math::min);
             }
         }
         return deferred;
@@ -81,33 +89,30 @@ public final class SilenceGate {
         prefetcher.prefetchColdFields(mailboxes, mailboxIds.length);
     }
 
-    /**
-     * Passes a relay's last silence on with the sends of the runs from {@code firstOffset}, if only the sender that ended it can
-     * have caused them. Returns false if a destination in this shard defers one.
-     */
+    /** Passes a silence on with the sends of the task at {@code firstOffset}. Returns false if a destination in this shard defers one. */
     public boolean forwardSilence(Mailbox relay, long firstOffset, List<Effect> effects) {
-        if (relay.silenceMs == 0 || relay.outbox == null || firstOffset < relay.silenceOffset) {
+        RelayedSilences silences = relay.relayedSilences;
+        // The task may have run predicted messages that have since been discarded.
+        if (silences == null || relay.outbox == null || firstOffset >= relay.inbox.getPredictedOffset()) {
             return true;
         }
-        int durationMs = relay.silenceMs;
-        if (firstOffset > relay.silenceOffset) {
-            relay.silenceMs = 0;
-        }
-        if (relay.proposedEffectBytes > 0
-                || !relay.selectChannel(relay.silenceChannelId)
-                || relay.getPredictedSequence() + 1 - relay.silenceSequence
-                        != relay.inbox.getPredictedOffset() - relay.silenceOffset) {
-            return true;
+        Silence ended = silences.takeSilence(firstOffset, hasOneSender(relay));
+        if (silences.isEmpty()) {
+            relay.relayedSilences = null;
         }
         boolean isAdmitted = true;
         for (Effect effect : effects) {
             Route route = effect instanceof Effect.Send send ? relay.outbox.findRoute(send.mailbox()) : null;
-            if (route != null) {
-                Silence silence =
-                        new Silence(route.deliveredSequence + route.entries.size() + 1, durationMs, relay.silenceEndMs);
-                route.silence = silence;
+            if (route != null && ended != null) {
+                long sequence = route.deliveredSequence + route.entries.size() + 1;
+                route.addSilence(new Silence(sequence, ended.durationMs(), ended.endMs() + relay.clockOffsetMs));
                 Mailbox destination = leadership.state.findMailbox(route.destinationId);
-                isAdmitted &= destination == null || admitMessage(destination, route.channelId, "", silence);
+                isAdmitted &= destination == null
+                        || admitMessage(
+                                destination,
+                                route.channelId,
+                                "",
+                                new Silence(sequence, ended.durationMs(), ended.endMs()));
             }
         }
         return isAdmitted;
@@ -115,85 +120,127 @@ public final class SilenceGate {
 
     /** Returns a time before which the next message of {@code channel} was not sent, or 0 unless that message is deferred. */
     long findDeferredSendMs(Mailbox mailbox, Channel channel) {
-        Deferral deferral = deferrals.get(mailbox.id);
-        Silence silence = deferral == null ? null : deferral.silences().get(channel.id);
+        Int2ObjectOpenHashMap<Silence> silences = deferrals.get(mailbox.id);
+        Silence silence = silences == null ? null : silences.get(channel.id);
         return silence != null && silence.sequence() == channel.getLastSequence() + 1 ? silence.endMs() : 0;
     }
 
-    /** Returns whether a deferred message was sent after {@code afterMs}, and not after {@code untilMs}. */
-    boolean hasDeferredMessage(Mailbox mailbox, long afterMs, long untilMs) {
-        Deferral deferral = deferrals.get(mailbox.id);
-        return deferral != null
-                && deferral.silences().values().stream()
-                        .anyMatch(silence -> silence.endMs() > afterMs && silence.endMs() <= untilMs);
+    /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */
+    long findFirstDeferredSendMs(Mailbox mailbox, long afterMs) {
+        long firstMs = Long.MAX_VALUE;
+        if (deferrals.containsKey(mailbox.id)) {
+            for (Silence silence : deferrals.get(mailbox.id).values()) {
+                firstMs = silence.endMs() > afterMs ? Math.min(firstMs, silence.endMs()) : firstMs;
+            }
+        }
+        return firstMs;
     }
 
     void removeMailbox(Mailbox mailbox) {
         deferrals.remove(mailbox.id);
-        mailbox.silenceMs = 0;
+        deferralStartsMs.remove(mailbox.id);
+        ordering.removeMailbox(mailbox);
+        mailbox.relayedSilences = null;
     }
 
     /** A refusal tells a sender the time, so its next attempt can say when the silence ended. */
-    private boolean admitMessage(Mailbox mailbox, int channelId, String device, Silence silence) {
+    private boolean admitMessage(Mailbox mailbox, int channelId, String device, Silence reported) {
         if (!mailbox.selectChannel(channelId)
                 || !mailbox.mayUseSelectedChannel(device)
-                || mailbox.getPredictedSequence() + 1 != silence.sequence()) {
+                || reported.sequence() <= mailbox.getPredictedSequence()) {
             return true;
         }
-        if (tryDeferMessage(mailbox, channelId, silence)) {
-            return false;
+        boolean isNext = reported.sequence() == mailbox.getPredictedSequence() + 1;
+        boolean isLink = mailbox.getSelectedSender().kind() == SenderIdentity.Kind.OUTBOX;
+        boolean isRelayed = mailbox.outbox != null
+                && (reachesTimeout(reported, mailbox.downstreamTimeoutMs)
+                        // A repeating timer downstream may be waiting for this sender.
+                        || ((isLink || mailbox.watched) && hasOneSender(mailbox)));
+        if (!isNext) {
+            // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
+            // devices.
+            return !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
         }
-        if (mailbox.outbox == null) {
+        Silence previous = removeDeferral(mailbox, channelId);
+        long previousEndMs = previous != null && previous.sequence() == reported.sequence() ? previous.endMs() : 0;
+        // Each attempt gives a lower bound.
+        Silence silence =
+                new Silence(reported.sequence(), reported.durationMs(), Math.max(previousEndMs, reported.endMs()));
+        long dueMs = findAwaitedDueMs(mailbox, silence);
+        if (dueMs == Long.MAX_VALUE && !isRelayed) {
             return true;
         }
         if (silence.endMs() == UNKNOWN_TIME) {
-            // The round trip is worthwhile only if a timer downstream may be waiting for this mailbox.
-            return !mailbox.watched && !leadership.clock.isDelayed();
+            return false;
         }
-        mailbox.silenceChannelId = channelId;
-        mailbox.silenceSequence = silence.sequence();
-        mailbox.silenceOffset = mailbox.inbox.getPredictedOffset();
-        mailbox.silenceMs = silence.durationMs();
-        mailbox.silenceEndMs = silence.endMs();
+        deferrals
+                .computeIfAbsent(mailbox.id, _ -> new Int2ObjectOpenHashMap<>(1))
+                .put(channelId, silence);
+        long endMs = isRelayed && !hasOneSender(mailbox)
+                ? ordering.orderSilence(mailbox, silence.endMs(), previousEndMs == 0)
+                : silence.endMs();
+        if (dueMs != Long.MAX_VALUE && previousEndMs <= dueMs) {
+            leadership.execute(() -> onDeferral.accept(mailbox));
+        }
+        if (dueMs != Long.MAX_VALUE || endMs == SilenceOrdering.WAITING) {
+            return false;
+        }
+        removeDeferral(mailbox, channelId);
+        if (isRelayed && endMs != SilenceOrdering.UNORDERED) {
+            if (mailbox.relayedSilences == null) {
+                mailbox.relayedSilences = new RelayedSilences(mailbox);
+            }
+            mailbox.relayedSilences.addSilence(
+                    mailbox.getSelectedSender().name(), new Silence(silence.sequence(), silence.durationMs(), endMs));
+        }
         return true;
     }
 
-    private boolean tryDeferMessage(Mailbox mailbox, int channelId, Silence silence) {
-        Deferral deferral = deferrals.get(mailbox.id);
-        boolean mayReset = mailbox.shortestTimeoutMs != 0
-                && mailbox.timerUsage != TimerUsage.INDEPENDENT
-                && silence.durationMs() >= Math.min(mailbox.shortestTimeoutMs, Integer.MAX_VALUE);
-        boolean isAwaited = deferral != null || awaitsSenders.test(mailbox);
-        if (!mayReset && !isAwaited) {
-            return false;
+    private @Nullable Silence removeDeferral(Mailbox mailbox, int channelId) {
+        Int2ObjectOpenHashMap<Silence> silences = deferrals.get(mailbox.id);
+        if (silences == null) {
+            return null;
+        }
+        Silence silence = silences.remove(channelId);
+        if (silences.isEmpty()) {
+            deferrals.remove(mailbox.id);
+        }
+        return silence;
+    }
+
+    private static boolean reachesTimeout(Silence silence, long timeoutMs) {
+        return timeoutMs != 0 && silence.durationMs() >= Math.min(timeoutMs, Integer.MAX_VALUE);
+    }
+
+    private static boolean hasOneSender(Mailbox mailbox) {
+        return mailbox.channels.asList().stream()
+                        .filter(channel -> !channel.closed)
+                        .limit(2)
+                        .count()
+                < 2;
+    }
+
+    /** Returns the earliest due time for whose tick the message must wait, or {@link Long#MAX_VALUE}. */
+    private long findAwaitedDueMs(Mailbox mailbox, Silence silence) {
+        long startMs = deferralStartsMs.get(mailbox.id);
+        long dueMs = findWatchdogDueMs(mailbox, silence);
+        boolean isAwaited = startMs != 0 || awaitsSenders.test(mailbox);
+        if (dueMs == Long.MAX_VALUE && !isAwaited) {
+            return dueMs;
         }
         long nowMs = leadership.clock.getNowMs();
-        long overdueMs = nowMs - ShardClock.TOLERATED_DELAY_MS;
-        long dueMs = Math.min(
-                mayReset ? findWatchdogDueMs(mailbox, silence, overdueMs) : Long.MAX_VALUE,
-                isAwaited ? separatePeriods(mailbox, silence, nowMs) : Long.MAX_VALUE);
+        dueMs = isAwaited ? Math.min(dueMs, separatePeriods(mailbox, silence, nowMs)) : dueMs;
         if (dueMs == Long.MAX_VALUE) {
-            if (deferral != null
+            if (startMs != 0
                     && Arrays.stream(mailbox.groups).allMatch(group -> TimerDriver.findDueMs(group) >= nowMs)) {
-                deferrals.remove(mailbox.id);
+                deferralStartsMs.remove(mailbox.id);
             }
-            return false;
+        } else if (dueMs > startMs) {
+            deferralStartsMs.put(mailbox.id, nowMs);
+        } else if (nowMs - startMs > MAX_DEFERRAL_MS) {
+            return Long.MAX_VALUE;
         }
-        if (deferral == null || dueMs > deferral.startMs()) {
-            deferral = new Deferral(nowMs, new Int2ObjectOpenHashMap<>(1));
-            deferrals.put(mailbox.id, deferral);
-        }
-        if (nowMs - deferral.startMs() > MAX_DEFERRAL_MS) {
-            return false;
-        }
-        if (silence.endMs() != UNKNOWN_TIME) {
-            Silence previous = deferral.silences().put(channelId, silence);
-            // The sender's estimate of the time can pass the due time between two attempts.
-            if (previous == null || previous.sequence() != silence.sequence() || previous.endMs() <= dueMs) {
-                leadership.execute(() -> onDeferral.accept(mailbox));
-            }
-        }
-        return true;
+        return dueMs;
     }
 
     /**
@@ -201,11 +248,7 @@ public final class SilenceGate {
      * due time that the message must follow, or {@link Long#MAX_VALUE}. Another sender would seem silent between those expirations.
      */
     private static long separatePeriods(Mailbox mailbox, Silence silence, long nowMs) {
-        if (mailbox.channels.asList().stream()
-                        .filter(channel -> !channel.closed)
-                        .limit(2)
-                        .count()
-                > 1) {
+        if (!hasOneSender(mailbox)) {
             return Long.MAX_VALUE;
         }
         long endMs = Math.min(silence.endMs(), nowMs) + mailbox.clockOffsetMs;
@@ -219,11 +262,15 @@ public final class SilenceGate {
     }
 
     /**
-     * Returns the earliest due time below {@code overdueMs} of a timer that the selected channel's message must follow, or
+     * Returns the earliest due time of an overdue timer that the selected channel's message must follow, or
      * {@link Long#MAX_VALUE}. Another sender's timer counts only while a delay of the cluster holds it, or for a new sender,
      * which may be the same device after a restart. One dead client would otherwise stop all senders with pauses.
      */
-    private long findWatchdogDueMs(Mailbox mailbox, Silence silence, long overdueMs) {
+    private long findWatchdogDueMs(Mailbox mailbox, Silence silence) {
+        if (!mailbox.mayHaveWatchdog() || !reachesTimeout(silence, mailbox.shortestTimeoutMs)) {
+            return Long.MAX_VALUE;
+        }
+        long overdueMs = leadership.clock.getNowMs() - ShardClock.TOLERATED_DELAY_MS;
         int senderMask = silence.sequence() == 1 ? SenderMask.EMPTY : mailbox.hashSelectedSender();
         long heldFromMs = TimerDriver.limitWatermark(mailbox, leadership.clock.predictWatermarkMs(overdueMs));
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;

@@ -9,15 +9,19 @@ import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.shard.term.TimerStarts;
 import io.postrider.core.state.Command;
-import io.postrider.protocol.model.Handler;
+import io.postrider.core.state.Departure;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +56,20 @@ public final class TimerDriver {
 
     public final ClientQueryServer clients;
     public final SilenceGate gate;
+    public final TimeoutAnnouncer announcer;
 
     private final Leadership leadership;
     private final ShardClock clock;
-    private final long termStartMs;
+
     private final SenderWatermarks senders;
+    /** Like {@link #hubs}, it serves the timers of mailboxes downstream. */
+    private final SenderWatermarks relaySenders;
+
     private final UpstreamWatermarks upstream;
     private final UpstreamWatermarks hubs;
+    /** The departed mailboxes for which a round continues. */
+    private final LongOpenHashSet detachedMailboxIds = new LongOpenHashSet();
+
     private final TimerQueue sleepingGroups = new TimerQueue();
 
     /** The groups that wait for the watermark. */
@@ -71,10 +82,18 @@ public final class TimerDriver {
     public TimerDriver(Leadership leadership) {
         this.leadership = leadership;
         clock = leadership.clock;
-        termStartMs = clock.getNowMs();
+
         clients = new ClientQueryServer(leadership);
-        gate = new SilenceGate(leadership, this::hasOpenRound, this::restartRounds);
-        senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged);
+        gate = new SilenceGate(
+                leadership,
+                this::hasOpenRound,
+                this::onMessageDeferred,
+                new SilenceOrdering(clock, this::requestRelayWatermarkMs));
+        announcer = new TimeoutAnnouncer(leadership);
+        ClientQueryBatcher queries = new ClientQueryBatcher(leadership);
+        senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged, 0, queries);
+        relaySenders = new SenderWatermarks(
+                leadership, gate, this::onWatermarkChanged, ShardClock.TOLERATED_DELAY_MS, queries);
         upstream = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, true);
         hubs = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, false);
     }
@@ -83,11 +102,45 @@ public final class TimerDriver {
         return senders.hasOpenRound(mailbox) || upstream.hasOpenRound(mailbox);
     }
 
-    private void restartRounds(Mailbox mailbox) {
+    private void onMessageDeferred(Mailbox mailbox) {
         if (leadership.state.findMailbox(mailbox.id) == mailbox) {
-            senders.cancelRound(mailbox);
-            upstream.cancelRound(mailbox);
             onWatermarkChanged(mailbox);
+        }
+    }
+
+    private long requestSourceWatermarkMs(Mailbox mailbox, long timeMs) {
+        return Math.min(upstream.requestWatermarkMs(mailbox, timeMs), senders.requestWatermarkMs(mailbox, timeMs));
+    }
+
+    private long requestRelayWatermarkMs(Mailbox mailbox, long timeMs) {
+        return Math.min(
+                requestSourceWatermarkMs(mailbox, timeMs), predictWatermarkMs(mailbox) + ShardClock.TOLERATED_DELAY_MS);
+    }
+
+    /** Returns the time, on the shard's clock, up to which no hold applies to the mailbox. */
+    private long predictWatermarkMs(Mailbox mailbox) {
+        return limitWatermark(mailbox, clock.predictWatermarkMs(clock.getNowMs())) - mailbox.clockOffsetMs;
+    }
+
+    /** Implements {@link Operation.AdvanceWatermark}. */
+    public void advanceUpstreamWatermark(Mailbox mailbox, long timeMs) {
+        upstream.advanceWatermark(mailbox, timeMs - mailbox.clockOffsetMs);
+        proposeTicks(mailbox);
+    }
+
+    /** A move must not wait for the mailboxes upstream, whose sends may wait for that move. Their answers follow the mailbox instead. */
+    private void transferUpstreamWatermark(Mailbox mailbox) {
+        // The departure has replaced the offset with the mailbox's clock.
+        long offsetMs = mailbox.clockOffsetMs - leadership.state.clockMs;
+        LongConsumer sender = timeMs -> leadership.callMailbox(
+                mailbox.name,
+                mailbox.id,
+                RequestId.NONE,
+                new Operation.AdvanceWatermark(timeMs + offsetMs),
+                (_, _) -> {});
+        if (!detachedMailboxIds.contains(mailbox.id)
+                && upstream.detachRound(mailbox, sender.andThen(_ -> detachedMailboxIds.remove(mailbox.id)))) {
+            detachedMailboxIds.add(mailbox.id);
         }
     }
 
@@ -101,48 +154,28 @@ public final class TimerDriver {
     public void removeMailbox(Mailbox mailbox) {
         gate.removeMailbox(mailbox);
         senders.removeMailbox(mailbox);
+        relaySenders.removeMailbox(mailbox);
+        if (leadership.state.departures.containsKey(new Departure.Key(mailbox.id, mailbox.moveId))) {
+            transferUpstreamWatermark(mailbox);
+        }
         upstream.removeMailbox(mailbox);
         hubs.removeMailbox(mailbox);
     }
 
-    /**
-     * Returns the time from which the timers of runs count. A failover repeats the resets that were not committed, which must not
-     * restart a silence. With another effect, the timer may be the deadline of a request that leaves only now.
-     */
-    public long findStartMs(Group group, Handler handler, List<Effect> effects, long nowMs) {
-        // Reading the mailbox is a cache miss, so runs without timers return first.
-        if (effects.isEmpty()
-                || effects.getFirst() instanceof Effect.Send
-                || handler != Handler.MESSAGE
-                || nowMs - termStartMs > MAX_STALL_MS) {
-            return nowMs;
-        }
-        boolean isRepeated = group.mayRepeatRuns
-                && group.mailbox.lastMessageClockMs != 0
-                && group.mailbox.lastMessageClockMs < termStartMs
-                && !group.mailbox.inbox.hasPredictions()
-                && effects.stream().allMatch(TimerDriver::isTimerEffect);
-        return isRepeated ? group.mailbox.lastMessageClockMs + 1 : nowMs;
-    }
-
     public static boolean hasTimerEffect(List<Effect> effects) {
         for (int index = 0; index < effects.size(); index++) {
-            if (isTimerEffect(effects.get(index))) {
+            if (TimerStarts.isTimerEffect(effects.get(index))) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean isTimerEffect(Effect effect) {
-        return effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer;
-    }
-
     /**
      * Applies the timer effects of runs that ended at {@code nowMs} on the shard's clock, and returns the other effects.
-     * {@code senderMask} is empty unless they ran messages.
+     * {@code senderMask} is empty if {@code messageCount} is 0.
      */
-    public List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs, int senderMask) {
+    public List<Effect> applyEffects(Group group, List<Effect> effects, long nowMs, int senderMask, int messageCount) {
         clock.enablePauseChecks();
         List<Effect> otherEffects = List.of();
         long timeoutMs = 0;
@@ -150,7 +183,7 @@ public final class TimerDriver {
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
             if (effect instanceof Effect.SetTimer timer) {
-                isReset |= group.setLiveTimer(timer, nowMs, senderMask);
+                isReset |= group.setLiveTimer(timer, nowMs, senderMask, messageCount);
                 if (!timer.repeat() && (timeoutMs == 0 || timer.delayMs() < timeoutMs)) {
                     timeoutMs = Math.max(1, timer.delayMs());
                 }
@@ -216,6 +249,9 @@ public final class TimerDriver {
     public @Nullable TimerHold prepareDeparture(Mailbox mailbox) {
         // A mailbox that keeps moving may never stay until its groups are woken.
         proposeTicks(mailbox);
+        for (Group group : mailbox.groups) {
+            leadership.timerStarts.logRunTimes(group, Long.MIN_VALUE, Long.MAX_VALUE);
+        }
         if (mailbox.channels.asList().isEmpty()) {
             return null;
         }
@@ -226,13 +262,14 @@ public final class TimerDriver {
         return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
     }
 
-    /** Returns whether a timer was long overdue at the last move. Each move ends the queries, so the next must wait for its tick. */
-    public static boolean hasStarvedTimer(Mailbox mailbox) {
+    /** Returns whether a timer that was long overdue at the last move waits only for clients. Each move ends the queries to those. */
+    public boolean hasStarvedTimer(Mailbox mailbox) {
         TimerHold hold = mailbox.moveHold;
         return hold != null
                 && Arrays.stream(mailbox.groups)
-                        .anyMatch(group ->
-                                findDueMs(group) < hold.nextReleaseMs() - mailbox.clockOffsetMs - STARVATION_MS);
+                        .mapToLong(TimerDriver::findDueMs)
+                        .anyMatch(dueMs -> dueMs < hold.nextReleaseMs() - mailbox.clockOffsetMs - STARVATION_MS
+                                && dueMs < upstream.getWatermarkMs(mailbox));
     }
 
     /** Returns whether the mailbox has refused messages that their sender may not have repeated yet. */
@@ -247,10 +284,9 @@ public final class TimerDriver {
         long sentMs = Math.min(nowMs, timeMs - mailbox.clockOffsetMs);
         // The caller applies the tolerance, so that it does not add up along a chain.
         long dueMs = sentMs + ShardClock.TOLERATED_DELAY_MS - 1;
-        return senders.requestWatermarkMs(mailbox, dueMs) > dueMs
+        return relaySenders.requestWatermarkMs(mailbox, dueMs) > dueMs
                 && (!UpstreamWatermarks.isHub(mailbox, operation) || hubs.requestWatermarkMs(mailbox, dueMs) > dueMs)
-                && limitWatermark(mailbox, clock.predictWatermarkMs(nowMs)) - mailbox.clockOffsetMs
-                        >= sentMs - ShardClock.TOLERATED_DELAY_MS;
+                && predictWatermarkMs(mailbox) >= sentMs - ShardClock.TOLERATED_DELAY_MS;
     }
 
     public void onEntryApplied(long proposedMs) {
@@ -267,7 +303,7 @@ public final class TimerDriver {
     }
 
     /** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
-    static long findDueMs(Group group) {
+    public static long findDueMs(Group group) {
         LiveTimers timers = group.hasLiveTimers() ? group.getLiveTimers() : null;
         long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
@@ -365,8 +401,7 @@ public final class TimerDriver {
                 && tickMs < timers.proposedTickMs + BACKLOG_TICK_INTERVAL_MS) {
             scheduleGroup(group, nowMs);
         } else {
-            long upstreamMs =
-                    Math.min(upstream.requestWatermarkMs(mailbox, dueMs), senders.requestWatermarkMs(mailbox, dueMs));
+            long upstreamMs = requestSourceWatermarkMs(mailbox, dueMs);
             if (dueMs >= upstreamMs) {
                 return;
             }
@@ -375,6 +410,7 @@ public final class TimerDriver {
     }
 
     private void logTick(Group group, long tickMs) {
+        leadership.timerStarts.logRunTimes(group, group.getLiveTimers().proposedTickMs, tickMs);
         group.getLiveTimers().proposedTickMs = tickMs;
         scheduleGroup(group, findDueMs(group));
         leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs));

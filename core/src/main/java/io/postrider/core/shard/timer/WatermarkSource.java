@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, in rounds of queries, a time such that a mailbox has accepted all that one kind of sender had sent before it.
@@ -19,13 +21,17 @@ abstract class WatermarkSource {
     final Leadership leadership;
 
     private final SilenceGate gate;
+    private final int toleranceMs;
     private final Consumer<Mailbox> listener;
     private final Long2ObjectOpenHashMap<Round> openRounds = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap watermarksMs = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap nextStartsMs = new Long2LongOpenHashMap();
 
-    /** {@code listener} gets a mailbox whose round has ended. */
-    WatermarkSource(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener) {
+    /**
+     * {@code listener} gets a mailbox whose round has ended. The watermark may pass the send time of a deferred message by {@code toleranceMs}.
+     */
+    WatermarkSource(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener, int toleranceMs) {
+        this.toleranceMs = toleranceMs;
         this.leadership = leadership;
         this.gate = gate;
         this.listener = listener;
@@ -57,7 +63,9 @@ abstract class WatermarkSource {
     /** A round for a later time can wait for a deferred message, which itself waits for the timer of {@code dueMs}. */
     private boolean needsNewRound(Mailbox mailbox, long dueMs) {
         Round round = openRounds.get(mailbox.id);
-        return round == null || gate.hasDeferredMessage(mailbox, dueMs, round.dueMs);
+        return round == null
+                || gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs)
+                        <= Math.max(round.dueMs, round.getSentMs()) - toleranceMs;
     }
 
     final boolean hasOpenRound(Mailbox mailbox) {
@@ -70,6 +78,25 @@ abstract class WatermarkSource {
         if (round != null) {
             round.steps.forEach(Cancellable::cancel);
         }
+    }
+
+    final long getWatermarkMs(Mailbox mailbox) {
+        return watermarksMs.get(mailbox.id);
+    }
+
+    final void advanceWatermark(Mailbox mailbox, long timeMs) {
+        watermarksMs.put(mailbox.id, Math.max(timeMs, getWatermarkMs(mailbox)));
+    }
+
+    /** Lets the open round outlive its mailbox's departure, and pass its watermark to {@code receiver}. Returns false if none has started. */
+    final boolean detachRound(Mailbox mailbox, LongConsumer receiver) {
+        Round round = openRounds.get(mailbox.id);
+        if (round == null || round.startMs == 0) {
+            return false;
+        }
+        openRounds.remove(mailbox.id);
+        round.receiver = receiver;
+        return true;
     }
 
     final void removeMailbox(Mailbox mailbox) {
@@ -92,6 +119,7 @@ abstract class WatermarkSource {
         private final long dueMs;
         private long startMs;
         private long watermarkMs;
+        private @Nullable LongConsumer receiver;
 
         private Round(Mailbox mailbox, long dueMs) {
             this.mailbox = mailbox;
@@ -100,11 +128,20 @@ abstract class WatermarkSource {
 
         /** A deferred message waits for this round, and its send time is already its channel's watermark. */
         boolean needsQuery(Channel channel) {
-            long sendMs = gate.findDeferredSendMs(mailbox, channel);
+            long sendMs = gate.findDeferredSendMs(mailbox, channel) + toleranceMs;
             if (sendMs > dueMs) {
                 watermarkMs = Math.min(watermarkMs, sendMs);
             }
             return sendMs <= dueMs;
+        }
+
+        /** Returns the time up to which the round awaits what was sent. It precedes the deferred messages, so a cycle does not await those. */
+        long getSentMs() {
+            return Math.min(startMs, watermarkMs - Math.max(toleranceMs, ShardClock.TOLERATED_DELAY_MS / 2));
+        }
+
+        boolean precedesDeferredMessage() {
+            return getSentMs() < startMs;
         }
 
         boolean isOpen() {
@@ -112,7 +149,10 @@ abstract class WatermarkSource {
         }
 
         void finishRound() {
-            if (isOpen()) {
+            if (receiver != null) {
+                steps.forEach(Cancellable::cancel);
+                receiver.accept(watermarkMs);
+            } else if (isOpen()) {
                 publishWatermark();
                 listener.accept(mailbox);
             }
@@ -120,13 +160,16 @@ abstract class WatermarkSource {
 
         private boolean tryStartRound() {
             startMs = leadership.clock.getNowMs();
-            watermarkMs = startMs + ShardClock.TOLERATED_DELAY_MS;
+            watermarkMs = Math.min(
+                            startMs + ShardClock.TOLERATED_DELAY_MS - toleranceMs,
+                            gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs))
+                    + toleranceMs;
             return startQueries(mailbox, this);
         }
 
         private void publishWatermark() {
             cancelRound(mailbox);
-            watermarksMs.put(mailbox.id, watermarkMs);
+            advanceWatermark(mailbox, watermarkMs);
             if (intervalMs > 0) {
                 nextStartsMs.put(mailbox.id, startMs + intervalMs);
             }

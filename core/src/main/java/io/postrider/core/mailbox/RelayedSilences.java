@@ -1,0 +1,97 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.model.Handler;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The silences that a relay's unhandled messages have ended. Such a message runs alone, so that its sends are known. */
+public final class RelayedSilences {
+    /** Bounds the silences behind a group that does not advance, and the messages without sends after a silence. */
+    private static final int MAX_COUNT = 4096;
+
+    private final Mailbox relay;
+    private final LinkedHashMap<MessageKey, Silence> silencesByMessage = new LinkedHashMap<>();
+    /** The messages that have been found in the inbox. A failed prediction can change their offsets. */
+    private final TreeMap<Long, MessageKey> messagesByOffset = new TreeMap<>();
+
+    private record MessageKey(String sender, long sequence) {}
+
+    public RelayedSilences(Mailbox relay) {
+        this.relay = relay;
+    }
+
+    public void addSilence(String sender, Silence silence) {
+        silencesByMessage.put(new MessageKey(sender, silence.sequence()), silence);
+        if (silencesByMessage.size() > MAX_COUNT) {
+            silencesByMessage.pollFirstEntry();
+        }
+        removeForwardedSilences(Long.MAX_VALUE);
+    }
+
+    public boolean isEmpty() {
+        return silencesByMessage.isEmpty();
+    }
+
+    /** Returns the end, at most {@code endOffset}, of a task that starts at {@code firstOffset}. */
+    public long limitTask(long firstOffset, long endOffset) {
+        removeForwardedSilences(firstOffset - MAX_COUNT);
+        for (long offset = firstOffset; offset < endOffset && !isEmpty(); offset++) {
+            if (findSilence(offset) != null) {
+                return Math.max(offset, firstOffset + 1);
+            }
+        }
+        return endOffset;
+    }
+
+    /** Returns whether the message at {@code offset} must wait for earlier commits, which determine the sequences of its sends. */
+    public boolean awaitsCommits(long offset) {
+        return Arrays.stream(relay.groups).anyMatch(group -> group.proposedEffectBytes > 0 && group.cursor < offset)
+                && findSilence(offset) != null;
+    }
+
+    /**
+     * Returns the silence that the sends of the task at {@code offset} end. A relay may filter messages, so with one sender that can be the
+     * silence of an earlier task. Returns null while another group may still send for an earlier message.
+     */
+    public @Nullable Silence takeSilence(long offset, boolean hasOneSender) {
+        Silence earlier = removeForwardedSilences(offset);
+        Silence silence = findSilence(offset);
+        if (silence != null && findForwardedOffset() >= offset) {
+            return silence;
+        }
+        return hasOneSender ? earlier : null;
+    }
+
+    private @Nullable Silence findSilence(long offset) {
+        Event event = relay.inbox.readEvent(offset);
+        MessageKey key = new MessageKey(event.name(), event.sequence());
+        Silence silence = event.kind() == Handler.MESSAGE ? silencesByMessage.get(key) : null;
+        if (silence != null) {
+            messagesByOffset.put(offset, key);
+        }
+        return silence;
+    }
+
+    /** Returns the last of the removed silences. */
+    private @Nullable Silence removeForwardedSilences(long endOffset) {
+        Silence last = null;
+        Map<Long, MessageKey> forwarded = messagesByOffset.headMap(Math.min(endOffset, findForwardedOffset()));
+        for (MessageKey key : forwarded.values()) {
+            last = silencesByMessage.remove(key);
+        }
+        forwarded.clear();
+        return last;
+    }
+
+    /** Returns the offset of the first message whose sends may not all be in the outbox. */
+    private long findForwardedOffset() {
+        long offset = relay.inbox.getPredictedOffset();
+        for (Group group : relay.groups) {
+            offset = Math.min(offset, group.proposedEffectBytes > 0 ? group.cursor : group.executedOffset);
+        }
+        return relay.inbox.findMessage(offset);
+    }
+}

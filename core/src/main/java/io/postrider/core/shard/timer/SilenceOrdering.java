@@ -1,0 +1,77 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.ShardClock;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/**
+ * Makes a message that ends a silence follow all that a relay's other sources had sent before it. A watchdog downstream defers
+ * that message, and with it the whole link, so it could not wait for an older message behind it.
+ */
+final class SilenceOrdering {
+    static final long WAITING = -1;
+    static final long UNORDERED = 0;
+    /** Silences that end within this time of each other share a round of queries. */
+    private static final int RESOLUTION_MS = 30;
+
+    // Where pauses are the rule, a round for each would limit the relay's throughput.
+    private static final int ROUND_INTERVAL_MS = 200;
+    private static final int MAX_ROUND_BURST = 64;
+
+    private final ShardClock clock;
+    private final WatermarkRequester watermarks;
+    private final Long2ObjectOpenHashMap<RelayState> states = new Long2ObjectOpenHashMap<>();
+
+    /** Starts the queries that let the watermark of all sources of a mailbox pass {@code timeMs}, and returns that watermark. */
+    interface WatermarkRequester {
+        long requestWatermarkMs(Mailbox mailbox, long timeMs);
+    }
+
+    private static final class RelayState {
+        long watermarkMs;
+        /** Since when messages have waited without an advance of the watermark, or 0. */
+        long waitStartMs;
+
+        long lastEndMs;
+        /** When the rounds so far would have ended at their mean interval. */
+        long roundsEndMs;
+    }
+
+    SilenceOrdering(ShardClock clock, WatermarkRequester watermarks) {
+        this.clock = clock;
+        this.watermarks = watermarks;
+    }
+
+    /**
+     * Returns the end that the relay may report for a silence that ended at {@code endMs}, or {@link #WAITING}, or
+     * {@link #UNORDERED} if the message must pass without its silence.
+     */
+    long orderSilence(Mailbox relay, long endMs, boolean isFirstAttempt) {
+        RelayState state = states.computeIfAbsent(relay.id, _ -> new RelayState());
+        long nowMs = clock.getNowMs();
+        long targetMs = endMs - RESOLUTION_MS;
+        if (state.watermarkMs <= targetMs) {
+            if (isFirstAttempt && Math.abs(endMs - state.lastEndMs) >= RESOLUTION_MS) {
+                if (state.roundsEndMs - nowMs > (long) MAX_ROUND_BURST * ROUND_INTERVAL_MS) {
+                    return UNORDERED;
+                }
+                state.roundsEndMs = Math.max(state.roundsEndMs, nowMs) + ROUND_INTERVAL_MS;
+                state.lastEndMs = endMs;
+            }
+            long watermarkMs = watermarks.requestWatermarkMs(relay, targetMs);
+            if (watermarkMs > state.watermarkMs) {
+                state.watermarkMs = watermarkMs;
+                state.waitStartMs = 0;
+            }
+        }
+        if (state.watermarkMs > targetMs) {
+            return Math.min(endMs, state.watermarkMs);
+        }
+        state.waitStartMs = state.waitStartMs == 0 ? nowMs : state.waitStartMs;
+        return nowMs - state.waitStartMs > SilenceGate.MAX_DEFERRAL_MS ? UNORDERED : WAITING;
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        states.remove(mailbox.id);
+    }
+}
