@@ -16,10 +16,12 @@ import io.postrider.cli.command.TailCommand;
 import io.postrider.cli.command.TokenCommand;
 import io.postrider.cli.console.ConsoleCommand;
 import io.postrider.cli.demo.DemoCommand;
+import io.postrider.cli.io.StandardOutputStream;
 import io.postrider.transport.FileErrors;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -88,8 +90,8 @@ public final class Main {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setOut(createWriter(FileDescriptor.out))
-                .setErr(createWriter(FileDescriptor.err))
+                .setOut(createWriter(new StandardOutputStream()))
+                .setErr(createWriter(new FileOutputStream(FileDescriptor.err)))
                 .setParameterExceptionHandler((exception, arguments) -> {
                     CommandLine command = exception.getCommandLine();
                     String name = command.getCommandSpec().qualifiedName();
@@ -106,9 +108,9 @@ public final class Main {
                 });
     }
 
-    /** Unlike {@code System.out}, the writer uses UTF-8 in any locale and reports a closed pipe. */
-    private static PrintWriter createWriter(FileDescriptor descriptor) {
-        return new PrintWriter(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
+    /** Unlike {@code System.out}, the writer uses UTF-8 in any locale. */
+    private static PrintWriter createWriter(OutputStream stream) {
+        return new PrintWriter(stream, true, StandardCharsets.UTF_8);
     }
 
     private static String describeUsageError(CommandLine.ParameterException exception) {

@@ -5,11 +5,16 @@ import io.postrider.protocol.model.ErrorCode;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Bounds the senders of one client and their idle channels. Only {@link #closeSenders} may run outside the loop. */
 final class OpenSenders {
     private final Set<Sender> senders = ConcurrentHashMap.newKeySet();
+    /** Includes each {@code close} that has failed without being observed. */
+    private final Set<ObservedFuture> closures = ConcurrentHashMap.newKeySet();
+
     private final int capacity;
+    private int unsettledClosureCount;
     private int newChannelCount;
 
     /** The client keeps up to {@code capacity} senders, and three times as many idle channels. */
@@ -33,6 +38,14 @@ final class OpenSenders {
         senders.remove(sender);
     }
 
+    void trackClosure(ObservedFuture closure) {
+        closures.add(closure);
+        if (closures.size() > 2 * unsettledClosureCount) {
+            closures.removeIf(ObservedFuture::isSettled);
+            unsettledClosureCount = closures.size();
+        }
+    }
+
     /** Counts a channel that has opened, and periodically releases the channels that have been idle for a period. */
     void countChannel() {
         if (++newChannelCount >= capacity) {
@@ -44,6 +57,8 @@ final class OpenSenders {
     }
 
     CompletableFuture<Void> closeSenders() {
-        return CompletableFuture.allOf(senders.stream().map(Sender::close).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(Stream.concat(
+                        senders.stream().map(Sender::close), closures.stream().filter(closure -> !closure.isSettled()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 }

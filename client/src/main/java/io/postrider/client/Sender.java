@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,10 +96,10 @@ public final class Sender {
     /** Opens channels in bulk, so that their first messages do not wait for it. */
     public CompletableFuture<Void> openChannels(Collection<String> mailboxes) {
         List<String> names = List.copyOf(mailboxes);
-        return services.runner().runCall("openChannels", options, call -> {
+        return runReportingCall("openChannels", options, (call, result) -> {
             checkOpen();
             List<Channel> opening = names.stream().map(this::getChannel).toList();
-            ChannelBarrier.awaitChannels(call, opening, () -> reportFailures(call, opening), () -> {});
+            ChannelBarrier.awaitChannels(call, opening, () -> reportFailures(call, result, opening), () -> {});
         });
     }
 
@@ -108,9 +109,9 @@ public final class Sender {
     }
 
     public CompletableFuture<Void> flush(CallOptions callOptions) {
-        return services.runner().runCall("flush", callOptions, call -> {
+        return runReportingCall("flush", callOptions, (call, result) -> {
             List<Channel> flushing = listUnflushedChannels();
-            ChannelBarrier.awaitChannels(call, flushing, () -> reportFailures(call, flushing), () -> {});
+            ChannelBarrier.awaitChannels(call, flushing, () -> reportFailures(call, result, flushing), () -> {});
         });
     }
 
@@ -138,11 +139,12 @@ public final class Sender {
         closed = true;
         queue.wakeProducers();
         if (closeFuture == null) {
-            closeFuture = services.runner().runCall("close", callOptions, call -> {
+            closeFuture = runReportingCall("close", callOptions, (call, result) -> {
                 List<Channel> flushing = listUnflushedChannels();
+                services.openSenders().trackClosure(result);
                 Runnable onFlushed = () -> {
                     call.cancelTimeout();
-                    Cancellable release = session.close(() -> reportFailures(call, flushing));
+                    Cancellable release = session.close(() -> reportFailures(call, result, flushing));
                     call.setStep(() -> {
                         release.cancel();
                         services.openSenders().removeSender(this);
@@ -257,13 +259,20 @@ public final class Sender {
         return unflushed;
     }
 
-    private void reportFailures(Call<Void> call, List<Channel> awaited) {
+    private CompletableFuture<Void> runReportingCall(
+            String name, CallOptions callOptions, BiConsumer<Call<Void>, ObservedFuture> body) {
+        ObservedFuture result = new ObservedFuture();
+        return result.followCall(services.runner().runCall(name, callOptions, call -> body.accept(call, result)));
+    }
+
+    private void reportFailures(Call<Void> call, ObservedFuture result, List<Channel> awaited) {
         List<PostriderException> failures = new ArrayList<>();
+        List<Channel> failedChannels = new ArrayList<>();
         for (Channel channel : awaited) {
             PostriderException failure = channel.getFailure();
             if (failure != null) {
                 failures.add(failure);
-                discardChannel(channel);
+                failedChannels.add(channel);
             }
         }
         if (failures.isEmpty()) {
@@ -274,6 +283,7 @@ public final class Sender {
         String suffix = failures.size() == 1 ? "" : "; sends to " + (failures.size() - 1) + " more mailboxes failed";
         boolean inDoubt =
                 failures.stream().anyMatch(failure -> failure.getOutcome() == PostriderException.Outcome.UNKNOWN);
+        result.runWhenObserved(() -> failedChannels.forEach(this::discardChannel));
         call.fail(new PostriderException(new Failure(first.getCode(), first.getMessage() + suffix), inDoubt));
     }
 }

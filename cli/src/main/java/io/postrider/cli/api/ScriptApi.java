@@ -38,6 +38,8 @@ public final class ScriptApi {
             runtime.getModules().declareScriptGlobals(globals.getObject().getMemberKeys());
             try {
                 program.run(runtime);
+                // Throws if the script has caught a write error.
+                runtime.getOutput().out().flush();
                 return ExitCode.OK;
             } catch (PolyglotException exception) {
                 if (exception.isHostException()

@@ -4,9 +4,14 @@ import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
 import io.postrider.cli.runtime.Options;
+import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.server.view.Views;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
 
 /** {@code openSubscription} and the methods of its result. */
 final class SubscriptionFunctions {
@@ -28,13 +33,25 @@ final class SubscriptionFunctions {
 
     private static Value createObject(ControlRuntime runtime, Subscription subscription) {
         Namespace methods = new Namespace(runtime);
+        // Holds the page of a poll that was interrupted before it returned.
+        AtomicReference<@Nullable Future<List<Message>>> unreturnedPoll = new AtomicReference<>();
         methods.defineFunction("poll", call -> {
             int timeoutMs = call.getValue(0).isNumber()
                     ? Arguments.readNonNegativeInt(call.getValue(0), "timeoutMs")
                     : call.getOptions(0).getNonNegativeInt("timeoutMs", DEFAULT_POLL_TIMEOUT_MS);
-            return call.awaitResult(subscription.poll(timeoutMs)).stream()
-                    .map(Views::describeMessage)
-                    .toList();
+            Future<List<Message>> poll = unreturnedPoll.get();
+            if (poll == null
+                    || poll.state() != Future.State.SUCCESS
+                    || poll.resultNow().isEmpty()) {
+                poll = subscription.poll(timeoutMs);
+                unreturnedPoll.set(poll);
+            }
+            Value page = runtime.getValues()
+                    .convertTree(call.awaitResult(poll).stream()
+                            .map(Views::describeMessage)
+                            .toList());
+            unreturnedPoll.set(null);
+            return page;
         });
         methods.defineProcedure("acknowledge", call -> {
             Value offset = call.getValue(0);

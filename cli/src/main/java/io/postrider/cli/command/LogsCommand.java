@@ -2,10 +2,12 @@ package io.postrider.cli.command;
 
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.Output;
+import io.postrider.cli.io.StandardOutputStream;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.MailboxLog;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.LogLine;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +43,10 @@ public final class LogsCommand implements Callable<Integer> {
             } else {
                 followMailbox(connection.getClient(), connection.getOutput());
             }
+        } catch (UncheckedIOException exception) {
+            if (!StandardOutputStream.isClosedPipe(exception)) {
+                throw exception;
+            }
         }
         return 0;
     }
@@ -54,7 +60,7 @@ public final class LogsCommand implements Callable<Integer> {
                 output.out().println(formatLine("", line));
                 lastId = line.id();
             }
-        } while (!exitsAtEnd && !output.out().checkError());
+        } while (!exitsAtEnd);
     }
 
     private void followGlob(ClusterClient client, Output output) throws InterruptedException {
@@ -77,7 +83,7 @@ public final class LogsCommand implements Callable<Integer> {
                     .append(formatLine(entry.getKey() + " ", entry.getValue()))
                     .append('\n'));
             output.out().flush();
-            if (exitsAtEnd || output.out().checkError()) {
+            if (exitsAtEnd) {
                 return;
             }
             TimeUnit.NANOSECONDS.sleep(pauseNs);

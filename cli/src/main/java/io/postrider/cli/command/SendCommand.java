@@ -111,6 +111,11 @@ public final class SendCommand implements Callable<Integer> {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 if (!line.isBlank() && ++messageCount > skipCount) {
                     byte[] body = JsonValues.parseJson(line);
+                    // Only a number is still valid JSON when it is truncated.
+                    if (resumes && reader.hasEnded() && Character.isDigit(line.charAt(line.length() - 1))) {
+                        throw new IllegalArgumentException(
+                                "the number may be truncated; with --resume it needs a line ending");
+                    }
                     channel.send(body, 0, body.length);
                 }
             }

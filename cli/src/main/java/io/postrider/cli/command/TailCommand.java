@@ -2,13 +2,16 @@ package io.postrider.cli.command;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.postrider.cli.io.ClusterConnection;
+import io.postrider.cli.io.StandardOutputStream;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +20,8 @@ import picocli.CommandLine.Parameters;
 /** {@code postrider tail}. */
 @Command(name = "tail", description = "Print messages as JSON Lines as they are accepted, without consuming them.")
 public final class TailCommand implements Callable<Integer> {
+    private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
+
     @Mixin
     private final ClusterConnection connection = new ClusterConnection();
 
@@ -43,21 +48,32 @@ public final class TailCommand implements Callable<Integer> {
                 Runtime.getRuntime().removeShutdownHook(shutdownHook);
                 tails.deleteTails();
             }
+        } catch (UncheckedIOException exception) {
+            if (!StandardOutputStream.isClosedPipe(exception)) {
+                throw exception;
+            }
         }
         return 0;
     }
 
     private void printMessages(TailSet tails, PrintWriter out) throws InterruptedException {
         long remainingCount = maxMessageCount;
-        while (remainingCount > 0 && !out.checkError()) {
+        while (remainingCount > 0) {
             TailSet.Batch batch = tails.takeBatch();
             batch.messages().stream()
                     .limit(remainingCount)
-                    .forEach(message ->
-                            out.append(formatMessage(batch.mailbox(), message)).append('\n'));
+                    .forEach(message -> out.append(escapeSurrogates(formatMessage(batch.mailbox(), message)))
+                            .append('\n'));
             out.flush();
             remainingCount -= batch.messages().size();
         }
+    }
+
+    /** UTF-8 cannot encode an unpaired surrogate. */
+    private static String escapeSurrogates(String json) {
+        return UNPAIRED_SURROGATE
+                .matcher(json)
+                .replaceAll(match -> "\\\\u" + Integer.toHexString(match.group().charAt(0)));
     }
 
     private String formatMessage(String name, Message message) {

@@ -18,6 +18,7 @@ public final class Utf8LineReader {
     private final ByteWriter line = new ByteWriter();
     private boolean afterCarriageReturn;
     private long lineNumber;
+    private boolean hasEnded;
 
     public Utf8LineReader(InputStream input, long maxLineBytes) {
         this.input = input;
@@ -27,6 +28,11 @@ public final class Utf8LineReader {
     /** Returns the number, from 1, of the line that {@link #readLine} last returned or refused. */
     public long getLineNumber() {
         return lineNumber;
+    }
+
+    /** Returns whether the input has ended, so that a line that was just returned had no line ending. */
+    public boolean hasEnded() {
+        return hasEnded;
     }
 
     /** Returns null at the end of the input. Throws {@link IllegalArgumentException} for an invalid line. */
@@ -48,6 +54,7 @@ public final class Utf8LineReader {
             }
             line.writeByte(next);
         }
+        hasEnded = true;
         return line.getSize() == 0 ? null : decodeLine();
     }
 

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.cli.Main;
 import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.server.local.LocalCluster;
+import io.postrider.server.local.LocalClusterOptions;
 import io.postrider.transport.ClusterFile;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -34,6 +39,16 @@ class ClusterCommandsTest {
         assertThat(runCommand("node --cluster DIRECTORY/operator.json --data-dir DIRECTORY"))
                 .isEqualTo(1);
         assertThat(errors.toString()).contains("already exists", "has role OPERATOR; NODE is required");
+    }
+
+    @Test
+    void stopFailsIfANodeWithoutAPidFileKeepsRunning() throws IOException {
+        try (LocalCluster _ = LocalCluster.start(new LocalClusterOptions(directory));
+                DirectoryStream<Path> pidFiles = Files.newDirectoryStream(directory.resolve("logs"), "*.pid")) {
+            Files.delete(pidFiles.iterator().next());
+            assertThat(runCommand("cluster stop --data-dir DIRECTORY")).isOne();
+            assertThat(errors.toString()).contains("is still in use");
+        }
     }
 
     @ParameterizedTest

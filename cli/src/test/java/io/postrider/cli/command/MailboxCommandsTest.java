@@ -79,6 +79,28 @@ class MailboxCommandsTest {
     }
 
     @Test
+    void resumeDoesNotSaveANumberThatMayBeTruncated() {
+        String[] command = {"send", "inbox", "--sender", "loader", "--resume", cluster.getOption()};
+        assertThat(runWithInput("1\n2", command).requireFailure()).contains("line 2", "line ending");
+        runWithInput("1\n25\n[3]", command).requireSuccess();
+        assertThat(readBodies()).containsExactly(1, 25, List.of(3));
+    }
+
+    @Test
+    void tailEscapesAnUnpairedSurrogate() throws Exception {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        CompletableFuture<Integer> tail = CompletableFuture.supplyAsync(
+                () -> runCommand(out, err, "tail", "inbox", "--bodies", "--count=1", cluster.getOption()),
+                Thread.ofPlatform()::start);
+        Commands.waitForText(err::toString, "Waiting for messages");
+        cluster.getClient().sendMessage("inbox", "😀" + (char) 0xd83d).join();
+
+        assertThat(tail.join()).isZero();
+        assertThat(out.toString()).isEqualTo("\"😀\\ud83d\"\n");
+    }
+
+    @Test
     void issuedFileWorksUntilItsTokenIsRevoked(@TempDir Path directory) throws IOException {
         String file = directory.resolve("probe.json").toString();
         String id = runCommand("token", "issue", "probe", "--send", "in*", "--output", file, cluster.getOption())

@@ -2,6 +2,7 @@ package io.postrider.server.local;
 
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.disk.FileDisk;
+import io.postrider.server.process.DataDirectory;
 import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeOptions;
 import io.postrider.transport.Addresses;
@@ -123,6 +124,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Sends SIGTERM to all nodes, waits for them to exit and keeps the data. */
     public void stop() {
         stopNodes(controllers, false);
+        for (LocalNode node : listNodes()) {
+            if (DataDirectory.isLocked(node.dataDirectory())) {
+                throw new IllegalStateException("data directory " + node.dataDirectory()
+                        + " is still in use by a process that no pid file names; send SIGTERM to that process");
+            }
+        }
     }
 
     /** Kills all nodes, waits for them to exit and keeps the data. */

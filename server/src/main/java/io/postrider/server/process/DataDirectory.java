@@ -4,15 +4,18 @@ import io.postrider.replication.disk.FileDisk;
 import io.postrider.transport.JsonFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 
 /** The directory of one node, locked against other processes for as long as it is open. */
-final class DataDirectory implements Closeable {
+public final class DataDirectory implements Closeable {
     private static final String IDENTITY_FILE = "identity.json";
+    private static final String LOCK_FILE = "lock";
 
     private final Path path;
     private final FileChannel lockChannel;
@@ -25,7 +28,7 @@ final class DataDirectory implements Closeable {
     DataDirectory(Path path, String clusterId, int newLoopCount) throws IOException {
         this.path = path;
         FileDisk.createDirectories(path);
-        lockChannel = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lockChannel = FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lockChannel.tryLock() == null) {
                 throw new IllegalStateException("data directory " + path + " is in use by another process");
@@ -34,6 +37,17 @@ final class DataDirectory implements Closeable {
         } catch (IOException | RuntimeException exception) {
             lockChannel.close();
             throw exception;
+        }
+    }
+
+    /** Returns whether another process has the directory open. */
+    public static boolean isLocked(Path path) {
+        try (FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
+            return channel.tryLock() == null;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,26 @@ class SenderTest extends ClientFixture {
 
         assertThat(exception.getOutcome()).isEqualTo(PostriderException.Outcome.NOT_APPLIED);
         assertThat(awaitBriefcase(mailbox, "recorder")).isEqualTo(List.of("single", "reopened"));
+    }
+
+    @Test
+    void failureThatNoCallerHasSeenIsReportedAgain() throws InterruptedException {
+        PostriderClient other = connectClient();
+        Sender sender = other.openSender().join();
+        sender.send(getChild("missing"), 1);
+        waitUntilDone(sender.flush());
+        assertFailsWith(ErrorCode.MAILBOX_NOT_FOUND, sender.flush());
+        sender.flush().join();
+
+        sender.send(getChild("missing"), 2);
+        waitUntilDone(sender.close());
+        assertThrowsWith(ErrorCode.MAILBOX_NOT_FOUND, other::close);
+    }
+
+    private static void waitUntilDone(Future<?> future) throws InterruptedException {
+        while (!future.isDone()) {
+            Thread.sleep(10);
+        }
     }
 
     @Test

@@ -1,0 +1,60 @@
+package io.postrider.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.cli.io.ClusterConnection;
+import io.postrider.cli.support.SharedCluster;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.graalvm.polyglot.Context;
+import org.graalvm.polyglot.PolyglotException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import picocli.CommandLine;
+
+@Timeout(300)
+class InterruptedPollTest {
+    @RegisterExtension
+    final SharedCluster cluster = new SharedCluster();
+
+    @CommandLine.Mixin
+    private final ClusterConnection connection = new ClusterConnection();
+
+    @Test
+    void pollThatIsInterruptedWhileItDecodesLeavesItsMessages() throws Exception {
+        cluster.getClient().createMailbox("inbox").join();
+        cluster.getClient()
+                .sendMessage("inbox", Collections.nCopies(300_000, Map.of("a", 1)))
+                .join();
+        new CommandLine(this).parseArgs(cluster.getOption());
+        Thread scriptThread = Thread.currentThread();
+
+        int exitCode = ScriptApi.runProgram(connection, List.of(), runtime -> {
+            Context context = runtime.getContext();
+            context.eval("js", "var subscription = openSubscription('inbox', 'reader'), count = 0;");
+            FutureTask<Void> interruption = new FutureTask<>(() -> {
+                while (Arrays.stream(scriptThread.getStackTrace())
+                        .noneMatch(frame -> frame.getMethodName().equals("convertTree"))) {
+                    Thread.sleep(1);
+                }
+                context.interrupt(Duration.ZERO);
+                return null;
+            });
+            Thread interrupter = Thread.ofPlatform().daemon().start(interruption);
+            assertThatThrownBy(() -> context.eval("js", "count += subscription.poll(60_000).length; for (;;) {}"))
+                    .isInstanceOf(PolyglotException.class);
+            Thread.interrupted();
+            interrupter.join();
+
+            assertThat(context.eval("js", "count + subscription.poll().length").asInt())
+                    .isOne();
+        });
+        assertThat(exitCode).isZero();
+    }
+}

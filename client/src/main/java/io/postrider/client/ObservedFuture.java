@@ -1,0 +1,105 @@
+package io.postrider.client;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a call that reports discarded messages. Its failure counts as reported only once the application has
+ * observed it, because a caller whose {@code get} has timed out may never look at the future again.
+ */
+final class ObservedFuture extends CompletableFuture<Void> {
+    private @Nullable CompletableFuture<Void> call;
+    private @Nullable Runnable onObserved;
+    private boolean isObserved;
+    private boolean isAborted;
+
+    /** Makes this future end like {@code source}. */
+    ObservedFuture followCall(CompletableFuture<Void> source) {
+        call = source;
+        var _ = source.handle((_, failure) -> failure == null ? complete(null) : super.completeExceptionally(failure));
+        return this;
+    }
+
+    /** Must precede the failure of the call, so that dependent stages run after {@code action}. */
+    synchronized void runWhenObserved(Runnable action) {
+        if (!isAborted) {
+            onObserved = action;
+            if (isObserved) {
+                markObserved();
+            }
+        }
+    }
+
+    /** Returns whether the application needs no further report of the outcome. */
+    synchronized boolean isSettled() {
+        return isDone() && (isObserved || isAborted || !isCompletedExceptionally());
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+        return completeExceptionally(new CancellationException()) || isCancelled();
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+        synchronized (this) {
+            if (!isDone()) {
+                isAborted = true;
+                onObserved = null;
+            }
+        }
+        boolean hasCompleted = super.completeExceptionally(failure);
+        if (call != null) {
+            call.cancel(false);
+        }
+        return hasCompleted;
+    }
+
+    /** Called for each dependent stage. */
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        markObserved();
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public Void join() {
+        try {
+            return super.join();
+        } finally {
+            markObserved();
+        }
+    }
+
+    @Override
+    public Void get() throws InterruptedException, ExecutionException {
+        try {
+            return super.get();
+        } catch (ExecutionException exception) {
+            markObserved();
+            throw exception;
+        }
+    }
+
+    @Override
+    public Void get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            return super.get(timeout, unit);
+        } catch (ExecutionException exception) {
+            markObserved();
+            throw exception;
+        }
+    }
+
+    private synchronized void markObserved() {
+        isObserved = true;
+        if (onObserved != null) {
+            onObserved.run();
+            onObserved = null;
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# N15: `flush` and `close` succeeded after messages were discarded
+
+A tester (a model) found that after `flush().get(2, SECONDS)` had timed out, a later failure discarded 983 of 2,000 messages, and
+every later call succeeded.
+
+**Cause.** A failure counted as reported when it failed a future, even one that nobody read again.
+
+**Fix.** `ObservedFuture` counts it only when `join` or `get` throws it, or the future has a dependent stage.
+`PostriderClient.close` also throws the unobserved failure of a sender's `close`.
+
+**Rejected.** Cancelling the flush when `get` times out, because callers may wait again. Keeping every failure for ever, because a
+sender must be usable after it has reported one.
+
+**Limit.** A dependent stage that the application ignores hides the failure, as it does any exception. After `allOf`, the failure
+is thrown once more.
+
+**Test.** `SenderTest.failureThatNoCallerHasSeenIsReportedAgain`. It failed without the fix, as did the reproduction on node
+processes; both pass with it.
