@@ -7,6 +7,11 @@ import java.nio.charset.StandardCharsets;
 
 /** The header of a stored event. For a tick, the kind is {@code TIMER} and the sequence is its time. */
 public record Event(Handler kind, long acceptedAtMs, long sequence, String name) {
+    /** Returns whether this arrival or failover happened before the attachment of {@code group}. */
+    public boolean precedesGroup(Group group) {
+        return sequence != 0 && sequence < group.id;
+    }
+
     static Event parse(byte[] record) {
         int kindAndNameLength = LittleEndian.getInt(record, EventRecord.KIND);
         return new Event(

@@ -37,6 +37,10 @@ public final class Group extends GroupExecution {
     public @Nullable HandlerError error;
     /** The requests that wait for the final briefcase. */
     public List<RequestId> detachRequests = List.of();
+    /** Whether a handler's effect has requested the detach too, so that a failure of those requests must not cancel it. */
+    public boolean hasDetachEffect;
+
+    public DetachFailure detachFailure = DetachFailure.NONE;
 
     private List<Replacement> replacements = List.of();
     private long detachOffset = NEVER;
@@ -100,6 +104,11 @@ public final class Group extends GroupExecution {
     public String getRunningCodeHash() {
         boolean isReplacing = stopOffset <= proposedOffset && getStopHandler() == Handler.REPLACE;
         return (isReplacing ? replacements.getFirst().definition() : definition).codeHash();
+    }
+
+    /** Only state of format 2 has such a cursor, until its migration. Its event must not be read. */
+    public boolean isAtReleasedEvent() {
+        return cursor < mailbox.inbox.getFirstOffset();
     }
 
     public boolean isDetaching() {

@@ -165,7 +165,8 @@ public class Inbox {
 
     public long countMessages(long fromOffset, long endOffset, int groupId) {
         long count = 0;
-        for (long offset = fromOffset; offset < endOffset; offset++) {
+        // Entries of format 2 can refer to released events.
+        for (long offset = Math.max(fromOffset, firstOffset); offset < endOffset; offset++) {
             count += isMessageFor(offset, groupId) ? 1 : 0;
         }
         return count;

@@ -64,6 +64,12 @@ public final class Mailbox extends MailboxLeaderFields {
     public List<Long> possibleSpecHashes = List.of();
     /** Whether its deletion informs its sources and discards nothing without force. False for a delete of format 1. */
     public boolean hasCheckedDeletion;
+    /** The offset up to which a mailbox that is being deleted accepts its own sends, or 0 once its groups detach. */
+    public long drainEndOffset;
+    /** The number of its control effects on itself that have succeeded. */
+    public long ownControlCount;
+
+    public long lastSweepPeriod;
 
     public @Nullable Outbox outbox;
 
@@ -129,6 +135,28 @@ public final class Mailbox extends MailboxLeaderFields {
             }
         }
         return false;
+    }
+
+    /** Unlike {@link #hasHandler}, also counts the groups whose detach may yet be cancelled. */
+    public boolean needsEvent(Handler handler) {
+        for (Group group : groups) {
+            if (formatVersion >= 3
+                    && !group.detachRequests.isEmpty()
+                    && group.getLatestDefinition().code().hasHandler(handler)) {
+                return true;
+            }
+        }
+        return hasHandler(handler);
+    }
+
+    /** Adds an arrival or a failover. If it is retained, it names the last group that may run it. */
+    public void addOwnerEvent(Handler handler, long timeMs) {
+        inbox.addEvent(new Event(handler, timeMs, isRetaining() ? lastGroupId : 0, ""));
+    }
+
+    /** Returns whether a deletion has begun, and has not yet begun to detach the groups. */
+    public boolean isDraining() {
+        return deleting && drainEndOffset != 0;
     }
 
     /** Returns whether {@code operation} attaches a group while a group of the same name is still detaching. */

@@ -77,6 +77,9 @@ public final class MailboxAssembler {
         mailbox.downstreamTimeoutMs = header.downstreamTimeoutMs();
         mailbox.formatVersion = header.formatVersion();
         mailbox.deleting = header.deleting();
+        mailbox.drainEndOffset = header.drainEndOffset();
+        mailbox.ownControlCount = header.ownControlCount();
+        mailbox.lastSweepPeriod = header.lastSweepPeriod();
         mailbox.controller = header.controller();
         mailbox.specHash = header.specHash();
         mailbox.possibleSpecHashes = List.copyOf(header.possibleSpecHashes());
@@ -96,6 +99,8 @@ public final class MailboxAssembler {
         group.failureCount = image.failureCount();
         group.error = image.error();
         group.detachRequests = List.copyOf(image.detachRequests());
+        group.hasDetachEffect = image.hasDetachEffect();
+        group.detachFailure = image.detachFailure();
         group.setDetachOffset(image.detachOffset());
         group.setReplacements(image.replacements().stream()
                 .map(replacement -> new Group.Replacement(

@@ -48,7 +48,10 @@ public sealed interface MailboxPart {
             long lastMessageClockMs,
             TimerUsage timerUsage,
             int formatVersion,
-            long downstreamTimeoutMs)
+            long downstreamTimeoutMs,
+            long drainEndOffset,
+            long ownControlCount,
+            long lastSweepPeriod)
             implements MailboxPart {}
 
     @Tag(2)
@@ -89,7 +92,9 @@ public sealed interface MailboxPart {
             List<RequestId> detachRequests,
             List<ReplacementImage> replacements,
             List<Timer> timers,
-            List<RunTime> runTimes) {}
+            List<RunTime> runTimes,
+            boolean hasDetachEffect,
+            DetachFailure detachFailure) {}
 
     record ReplacementImage(long offset, DefinitionReference definition, boolean keepsBriefcase) {}
 

@@ -106,7 +106,9 @@ public final class MailboxWriter {
                     group.detachRequests,
                     replacements,
                     List.copyOf(group.getTimers()),
-                    group.getLoggedRunTimes()));
+                    group.getLoggedRunTimes(),
+                    group.hasDetachEffect,
+                    group.detachFailure));
         }
         output.accept(new MailboxPart.Header(
                 mailbox.epoch,
@@ -134,7 +136,10 @@ public final class MailboxWriter {
                 mailbox.lastMessageClockMs,
                 mailbox.timerUsage,
                 mailbox.formatVersion,
-                mailbox.downstreamTimeoutMs));
+                mailbox.downstreamTimeoutMs,
+                mailbox.drainEndOffset,
+                mailbox.ownControlCount,
+                mailbox.lastSweepPeriod));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -124,6 +124,7 @@ final class LeaderWarmUp {
     private static boolean isRunnable(ShardState state, Group group, long offset) {
         return group.error == null
                 && group.failureCount == 0
+                && !group.isAtReleasedEvent()
                 && offset < Math.min(group.getStopOffset(), group.mailbox.inbox.getNextOffset())
                 && state.store.isMessage(group.mailbox.inbox.getReference(offset));
     }

@@ -80,7 +80,8 @@ final class ShardLeader implements ShardListener {
         arrivals = new ArrivalServer(leadership, moves);
         reporter = new ShardReporter(leadership, moves, scheduler);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
-        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, cleanup));
+        operations =
+                new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, appends.pauses));
         reclaimer = new Reconciler(leadership, Reconciler.Round.RECLAIM_NAMES);
         announcer = new Reconciler(leadership, Reconciler.Round.ANNOUNCE_LOCATIONS);
         resolver = new Reconciler(leadership, Reconciler.Round.RESOLVE_CONFLICTS);
@@ -200,6 +201,11 @@ final class ShardLeader implements ShardListener {
 
     @Override
     public void onMailboxChanged(Mailbox mailbox) {
+        if (mailbox.isDraining()) {
+            for (Group group : mailbox.groups) {
+                scheduler.requestCommit(group, Long.MAX_VALUE);
+            }
+        }
         scheduler.schedule(mailbox);
         outboxes.onMailboxChanged(mailbox);
         leadership.growth.onMailboxChanged(mailbox);

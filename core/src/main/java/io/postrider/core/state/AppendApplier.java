@@ -165,7 +165,7 @@ final class AppendApplier {
             int length = LittleEndian.getInt(array, position);
             position += Integer.BYTES;
             if (sequence > mailbox.getSelectedSequence()) {
-                if (mailbox.deleting) {
+                if (mailbox.deleting && DeletionDrain.refusesSender(mailbox, mailbox.getSelectedSender())) {
                     return Reason.DELETING;
                 }
                 if (isBacklogFull(mailbox)) {

@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
@@ -124,10 +123,8 @@ public final class CommandApplier {
                 // The leader may have started runs with the earlier definitions.
                 Arrays.stream(mailbox.groups).forEach(groups::invalidateRuns);
             }
-            if (isFailover && mailbox.hasHandler(Handler.FAILOVER)) {
-                Objects.requireNonNull(state.findForUpdate(mailbox.id))
-                        .inbox
-                        .addEvent(new Event(Handler.FAILOVER, state.timeMs, 0, ""));
+            if (isFailover && mailbox.needsEvent(Handler.FAILOVER)) {
+                Objects.requireNonNull(state.findForUpdate(mailbox.id)).addOwnerEvent(Handler.FAILOVER, state.timeMs);
                 state.listener.onMailboxChanged(mailbox);
             }
         }

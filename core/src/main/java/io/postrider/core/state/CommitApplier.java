@@ -1,12 +1,12 @@
 package io.postrider.core.state;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.DetachFailure;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.model.BriefcaseChange;
-import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -137,10 +137,10 @@ final class CommitApplier {
         }
         Handler handler = GroupLifecycle.getDueHandler(group);
         boolean isSkippable = !isCommitFailure && handler != Handler.ATTACH && handler != Handler.REPLACE;
-        if (isSkippable && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER) {
+        if ((isSkippable && group.skipsFailingEvents())
+                || (handler == Handler.DETACH && group.detachFailure == DetachFailure.SKIPPED)) {
             groups.skipStep(group, error);
-
-        } else if (!groups.advanceReplacements(group)) {
+        } else if (groups.isMigrationDue(group) || !groups.advanceReplacements(group)) {
             groups.suspend(group, error);
         }
     }

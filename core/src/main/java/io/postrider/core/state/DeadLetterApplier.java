@@ -46,6 +46,9 @@ final class DeadLetterApplier {
                                 + mailbox.name + "' " + obstacle);
             }
         }
+        if (!letters.isEmpty()) {
+            DeletionDrain.extendDrain(mailbox);
+        }
         for (DeadLetter letter : letters) {
             byte[] record = Objects.requireNonNull(letter.record());
             if (letter.isEffect()) {

@@ -43,7 +43,7 @@ public final class Failures {
                 group.id,
                 group.getName(),
                 handler.getFunctionName(),
-                handler == Handler.MESSAGE ? group.mailbox.inbox.readMessage(group.cursor) : null,
+                handler == Handler.MESSAGE ? GroupLifecycle.readDueMessage(group) : null,
                 Objects.requireNonNull(group.error),
                 false);
     }

@@ -24,5 +24,6 @@ final class Format2Migration {
         }
         state.prepareUpdate(mailbox);
         mailbox.formatVersion = 3;
+        RetentionRepair.repairMailbox(state, mailbox);
     }
 }

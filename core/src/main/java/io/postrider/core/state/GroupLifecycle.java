@@ -1,6 +1,7 @@
 package io.postrider.core.state;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.DetachFailure;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
 import io.postrider.core.mailbox.Mailbox;
@@ -30,8 +31,14 @@ final class GroupLifecycle {
 
     /** Returns the handler that the group must run next. The group must have work. */
     static Handler getDueHandler(Group group) {
-        return group.getStopOffset() <= group.cursor
-                ? group.getStopHandler()
+        if (group.detachFailure == DetachFailure.SUSPENDED) {
+            return Handler.DETACH;
+        }
+        if (group.getStopOffset() <= group.cursor) {
+            return group.getStopHandler();
+        }
+        return group.isAtReleasedEvent()
+                ? Handler.MESSAGE
                 : group.mailbox.inbox.readEvent(group.cursor).kind();
     }
 
@@ -82,10 +89,35 @@ final class GroupLifecycle {
         }
         if (immediate && group.error == null) {
             makeReplacementsDue(group);
+        } else if (group.error != null && isMigrationDue(group)) {
+            repairMigration(group, keepsBriefcase);
         } else if (group.error != null && !advanceReplacements(group)) {
             restartGroup(group);
         }
         return OperationResult.COMPLETED;
+    }
+
+    /** It is false in entries of earlier formats, in which the next replacement drops a failed migration. */
+    boolean isMigrationDue(Group group) {
+        return state.getFormatVersion() >= 3 && getDueHandler(group) == Handler.REPLACE;
+    }
+
+    /** New code supersedes all pending replacements, because they expect the result of the failed migration. New params retry it. */
+    private void repairMigration(Group group, boolean changesOnlyParams) {
+        List<Group.Replacement> pending = new ArrayList<>(group.getReplacements());
+        String failedHash = pending.getFirst().definition().codeHash();
+        while (pending.size() > 1
+                && (!changesOnlyParams || pending.get(1).definition().codeHash().equals(failedHash))) {
+            pending.removeFirst();
+        }
+        GroupDefinition next = pending.getFirst().definition();
+        boolean isMigrated = next.codeHash().equals(group.definition.codeHash())
+                && (group.getReplacements().getFirst().keepsBriefcase()
+                        || !next.codeHash().equals(failedHash)
+                        || next.hasSameContent(group.definition));
+        pending.set(0, new Group.Replacement(group.cursor, next, isMigrated));
+        moveReplacementsToCursor(group, pending);
+        restartGroup(group);
     }
 
     OperationResult setParams(Group group, Operation.SetParams operation) {
@@ -142,7 +174,10 @@ final class GroupLifecycle {
 
     OperationResult resume(Group group, boolean skip) {
         HandlerError error = group.error;
-        if (error != null && skip && getDueHandler(group) != Handler.ATTACH) {
+        if (skip && group.detachFailure == DetachFailure.SUSPENDED) {
+            group.detachFailure = DetachFailure.SKIPPED;
+            restartGroup(group);
+        } else if (error != null && skip && getDueHandler(group) != Handler.ATTACH) {
             skipStep(group, error);
         } else if (error != null) {
             restartGroup(group);
@@ -156,6 +191,9 @@ final class GroupLifecycle {
         if (group.error != null && !operation.force()) {
             return Failures.describeSuspension(group);
         }
+        // Earlier formats did not record the effect, but only it leaves a detach without a request.
+        group.hasDetachEffect |= state.getFormatVersion() >= 3
+                && (!operation.awaitResult() || (group.isDetaching() && group.detachRequests.isEmpty()));
         beginDetach(group);
         if (operation.force()) {
             return removeGroup(group);
@@ -167,7 +205,7 @@ final class GroupLifecycle {
         return null;
     }
 
-    void beginDetach(Group group) {
+    static void beginDetach(Group group) {
         if (!group.isDetaching()) {
             group.setDetachOffset(group.mailbox.inbox.getNextOffset());
             group.mailbox.retainedOffset = group.getDetachOffset();
@@ -177,23 +215,43 @@ final class GroupLifecycle {
     void suspend(Group group, HandlerError error) {
         restartGroup(group);
         group.error = error;
-        if (!group.detachRequests.isEmpty()) {
-            completeDetachRequests(group, Failures.describeSuspension(group));
+        if (group.detachRequests.isEmpty()) {
+            return;
+        }
+        Failure failure = Failures.describeSuspension(group);
+        if (state.getFormatVersion() < 3) {
             if (!group.mailbox.deleting && getDueHandler(group) != Handler.DETACH) {
                 group.setDetachOffset(Group.NEVER);
             }
+        } else if (group.mailbox.deleting || group.hasDetachEffect) {
+            failure = new Failure(
+                    failure.code(),
+                    failure.message() + "; a deletion or an effect detaches the group when that is resolved",
+                    true);
+        } else {
+            cancelDetach(group);
         }
+        completeDetachRequests(group, failure);
+    }
+
+    private static void cancelDetach(Group group) {
+        if (getDueHandler(group) == Handler.DETACH) {
+            group.detachFailure = DetachFailure.SUSPENDED;
+        }
+        group.setDetachOffset(Group.NEVER);
+        // This group gets the messages that were kept for its successor.
+        group.mailbox.released = ReleasedMessages.NONE;
+    }
+
+    static byte @Nullable [] readDueMessage(Group group) {
+        return group.isAtReleasedEvent() ? null : group.mailbox.inbox.readMessage(group.cursor);
     }
 
     /** Keeps the message at the cursor as a dead letter. */
     static void skipMessage(Group group, HandlerError error) {
         group.mailbox
                 .getOrCreateDiagnostics()
-                .addDeadLetter(
-                        group.getName(),
-                        Handler.MESSAGE.getFunctionName(),
-                        group.mailbox.inbox.readMessage(group.cursor),
-                        error);
+                .addDeadLetter(group.getName(), Handler.MESSAGE.getFunctionName(), readDueMessage(group), error);
         group.cursor++;
         group.failureCount = 0;
     }
@@ -219,6 +277,7 @@ final class GroupLifecycle {
             case REPLACE -> {
                 List<Group.Replacement> replacements = group.getReplacements();
                 group.definition = replacements.getFirst().definition();
+                group.detachFailure = DetachFailure.NONE;
                 group.setReplacements(replacements.subList(1, replacements.size()));
             }
             case DETACH -> removeGroup(group);
@@ -241,7 +300,10 @@ final class GroupLifecycle {
         group.detachRequests = List.of();
     }
 
-    private void restartGroup(Group group) {
+    void restartGroup(Group group) {
+        if (group.detachFailure == DetachFailure.SUSPENDED) {
+            group.detachFailure = DetachFailure.NONE;
+        }
         group.error = null;
         group.failureCount = 0;
         invalidateRuns(group);

@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.ImmutableLists;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxAssembler;
@@ -163,8 +162,8 @@ final class MoveApplier {
         // A mailbox that departed in format 1 has no clock of its own.
         mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
         completeSatisfiedMoves(mailbox);
-        if (mailbox.hasHandler(Handler.ARRIVAL)) {
-            mailbox.inbox.addEvent(new Event(Handler.ARRIVAL, state.timeMs, 0, ""));
+        if (mailbox.needsEvent(Handler.ARRIVAL)) {
+            mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
         }
         state.addMailbox(mailbox);
         new Format2Migration(state).migrateMailbox(mailbox);

@@ -63,7 +63,9 @@ final class OperationApplier {
 
     private @Nullable OperationResult applyOperation(Mailbox mailbox, Operation operation, RequestId requestId) {
         if (mailbox.deleting
-                && (operation instanceof Operation.AttachGroups || operation instanceof Operation.OpenChannel)) {
+                && (operation instanceof Operation.AttachGroups
+                        || (operation instanceof Operation.OpenChannel opening
+                                && DeletionDrain.refusesSender(mailbox, opening.sender())))) {
             return new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox.name + "' is being deleted");
         }
         return switch (operation) {
@@ -128,10 +130,12 @@ final class OperationApplier {
         mailbox.hasCheckedDeletion |= isChecked;
         if (delete.force()) {
             state.deleteMailbox(mailbox);
-        } else {
+        } else if (!mailbox.deleting) {
             mailbox.deleting = true;
-            for (Group group : mailbox.groups) {
-                groups.beginDetach(group);
+            if (state.getFormatVersion() >= 3) {
+                DeletionDrain.beginDrain(mailbox);
+            } else {
+                List.of(mailbox.groups).forEach(GroupLifecycle::beginDetach);
             }
         }
         return delete.awaitResult() ? null : OperationResult.COMPLETED;

@@ -116,6 +116,9 @@ final class OutboxApplier {
             addDeadLetter(mailbox, entry, failure);
         } else if (command.addsRoute()) {
             addRoute(mailbox, entry.getTarget().mailbox(), 0);
+            if (state.getFormatVersion() >= 3 && entry.getTarget().mailbox().equals(mailbox.name)) {
+                mailbox.ownControlCount++;
+            }
         } else if (entry.effect() instanceof Effect.DeleteMailbox delete) {
             Route route = outbox.findRoute(delete.mailbox());
             if (route != null && route.entries.isEmpty()) {
@@ -139,6 +142,6 @@ final class OutboxApplier {
                                 mailbox.readerOffsets.toReaderOffset(Math.max(0, entry.causeOffset())),
                                 failure.code() + ": " + failure.message(),
                                 ""),
-                        record != null && failure.pending());
+                        failure.pending() && (record != null || state.getFormatVersion() >= 3));
     }
 }

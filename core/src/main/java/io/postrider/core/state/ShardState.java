@@ -183,6 +183,7 @@ public final class ShardState {
 
     /** Ends a command's changes to a mailbox: releases consumed events and completes a deletion that has become due. */
     void finishUpdate(Mailbox mailbox) {
+        DeletionDrain.detachGroupsIfDrained(mailbox);
         if (mailbox.deleting
                 && mailbox.groups.length == 0
                 && mailbox.getOutboxBytes() == 0

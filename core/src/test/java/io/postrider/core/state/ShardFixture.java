@@ -32,11 +32,17 @@ final class ShardFixture implements PageAllocator {
 
     final ShardState state;
     int pageCount;
+    int formatVersion;
 
     private final CommandApplier applier;
     private long requestSequence;
 
     ShardFixture(int shardId) {
+        this(shardId, LogEntry.FORMAT_VERSION);
+    }
+
+    ShardFixture(int shardId, int formatVersion) {
+        this.formatVersion = formatVersion;
         state = new ShardState(shardId, new MessageStore(this));
         applier = new CommandApplier(state);
         apply(new Command.TakeOwnership(
@@ -51,7 +57,7 @@ final class ShardFixture implements PageAllocator {
     Response apply(Command command) {
         Response[] response = {Response.DONE};
         applier.applyEntry(
-                new LogEntry(1, 1000, List.of(command), false, 1000, LogEntry.FORMAT_VERSION),
+                new LogEntry(1, 1000, List.of(command), false, 1000, formatVersion),
                 1,
                 List.of(value -> response[0] = value));
         return response[0];

@@ -2,14 +2,18 @@ package io.postrider.protocol.calls;
 
 import io.postrider.protocol.rpc.OperationResult.Handled;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Chooses the mailboxes of a bulk delete to which no other remaining one is expected to send. */
@@ -18,29 +22,25 @@ final class DeletionOrder {
     /** The mailboxes that have accepted an event since the delete first saw them. */
     private final Set<String> receivers = new HashSet<>();
 
-    private boolean hasAdvanced;
-
-    /** Records the result of a wait, and returns whether the mailbox may have sent something since the one before. */
-    boolean recordState(String name, Handled state) {
+    /** Records the result of a wait, and returns the mailboxes to which it may have sent something since the one before. */
+    List<String> recordState(String name, Handled state) {
         Handled previous = states.put(name, state);
         if (previous != null && previous.nextOffset() != state.nextOffset()) {
             receivers.add(name);
         }
-        boolean advanced = HandledWaiter.hasAdvanced(previous, state);
-        hasAdvanced |= advanced;
-        return advanced;
+        return HandledWaiter.listAffectedNames(name, previous, state);
     }
 
-    /** Returns at least one of {@code remaining}, all of which have just been waited for. */
+    /** Returns at least one of {@code remaining}, all of which have been waited for. */
     List<String> selectStage(Set<String> remaining) {
         states.keySet().retainAll(remaining);
-        boolean isIdle = !hasAdvanced;
-        hasAdvanced = false;
-        List<String> detaching = states.keySet().stream()
-                .filter(name -> getState(name).hasDetachHandler())
-                .toList();
+        List<String> detaching =
+                states.keySet().stream().filter(this::hasDetachHandler).toList();
         if (detaching.isEmpty()) {
-            return isIdle ? List.copyOf(remaining) : selectUpstream(remaining);
+            Set<String> upstream = new HashSet<>(selectUpstream(states.keySet()));
+            return remaining.stream()
+                    .filter(name -> upstream.contains(name) || upstream.size() == states.size())
+                    .toList();
         }
         // The destinations of onDetach are unknown until it has run, so the mailboxes without it stay.
         return selectUpstream(detaching).stream()
@@ -49,26 +49,72 @@ final class DeletionOrder {
                 .getValue();
     }
 
+    /** Returns the other remaining mailboxes that have reached {@code names} by earlier effects. */
+    Set<String> findSenders(Collection<String> names) {
+        Map<String, List<String>> sendersByName = new HashMap<>();
+        states.forEach((name, state) -> state.destinations()
+                .forEach(destination -> sendersByName
+                        .computeIfAbsent(destination, _ -> new ArrayList<>())
+                        .add(name)));
+        Set<String> senders = new LinkedHashSet<>();
+        names.forEach(name -> addReachableNames(name, other -> sendersByName.getOrDefault(other, List.of()), senders));
+        names.forEach(senders::remove);
+        return senders;
+    }
+
+    /** Returns those of {@code remaining} to which the deletion of {@code stage} may have sent something. */
+    List<String> findReceivers(List<String> stage, Set<String> remaining) {
+        return stage.stream().anyMatch(this::hasDetachHandler)
+                ? List.copyOf(remaining)
+                : stage.stream()
+                        .flatMap(name -> getDestinations(name).stream())
+                        .filter(remaining::contains)
+                        .distinct()
+                        .toList();
+    }
+
     /** A mailbox that only onDetach handlers send to has no event until the first of them has run. */
     private int estimateDepth(String name) {
         return receivers.contains(name) ? 2 : getState(name).nextOffset() == 0 ? 1 : 0;
     }
 
-    /** Returns the {@code candidates} that none of them reaches by earlier effects, or all if they form cycles. */
+    /** Returns the {@code candidates} that no other one reaches by earlier effects, except within a cycle. */
     private List<String> selectUpstream(Collection<String> candidates) {
+        // Only a later root can reach an earlier one, so the second pass leaves one root in each upstream cycle.
+        List<String> roots = selectRoots(selectRoots(candidates).reversed());
+        Set<String> upstream = findSenders(roots);
+        upstream.addAll(roots);
+        return candidates.stream().filter(upstream::contains).toList();
+    }
+
+    /** Returns the {@code names} that no earlier one reaches. */
+    private List<String> selectRoots(Collection<String> names) {
         Set<String> reached = new HashSet<>();
-        ArrayDeque<String> queue = new ArrayDeque<>(candidates);
-        while (!queue.isEmpty()) {
-            String name = queue.remove();
-            for (String destination : states.containsKey(name) ? getState(name).destinations() : List.<String>of()) {
-                if (!destination.equals(name) && reached.add(destination)) {
-                    queue.add(destination);
-                }
+        List<String> roots = new ArrayList<>();
+        for (String name : names) {
+            if (!reached.contains(name)) {
+                roots.add(name);
+                addReachableNames(name, this::getDestinations, reached);
             }
         }
-        List<String> upstream =
-                candidates.stream().filter(name -> !reached.contains(name)).toList();
-        return upstream.isEmpty() ? List.copyOf(candidates) : upstream;
+        return roots;
+    }
+
+    private static void addReachableNames(String start, Function<String, List<String>> edges, Set<String> reached) {
+        for (ArrayDeque<String> queue = new ArrayDeque<>(List.of(start)); !queue.isEmpty(); ) {
+            String name = queue.remove();
+            if (reached.add(name)) {
+                queue.addAll(edges.apply(name));
+            }
+        }
+    }
+
+    private List<String> getDestinations(String name) {
+        return states.containsKey(name) ? getState(name).destinations() : List.of();
+    }
+
+    private boolean hasDetachHandler(String name) {
+        return states.containsKey(name) && getState(name).hasDetachHandler();
     }
 
     private Handled getState(String name) {

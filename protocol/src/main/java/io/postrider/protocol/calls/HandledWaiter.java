@@ -140,8 +140,9 @@ final class HandledWaiter {
                 lastDiscoveryAtNs = nowNs;
                 roundsSinceDiscovery = 0;
             }
-            if (options.transitive() && hasAdvanced(previous, handled)) {
-                handled.destinations().forEach(destination -> nextPaths.put(destination, DeletedPath.EMPTY));
+            if (options.transitive()) {
+                listAffectedNames(name, previous, handled)
+                        .forEach(destination -> nextPaths.put(destination, DeletedPath.EMPTY));
             }
         });
         for (DirectoryRequest.Tombstone tombstone : tombstones) {
@@ -177,9 +178,17 @@ final class HandledWaiter {
         }
     }
 
-    /** Returns whether the mailbox may have completed an effect between the two waits. */
-    static boolean hasAdvanced(OperationResult.@Nullable Handled previous, OperationResult.Handled current) {
-        return previous == null || previous.effectCount() != current.effectCount();
+    /** Returns the mailboxes on which the mailbox {@code name} may have completed an effect between the two waits. */
+    static List<String> listAffectedNames(
+            String name, OperationResult.@Nullable Handled previous, OperationResult.Handled current) {
+        List<String> names = new ArrayList<>();
+        if (previous == null || previous.effectCount() != current.effectCount()) {
+            names.addAll(current.destinations());
+        }
+        if (current.ownControlCount() != (previous == null ? 0 : previous.ownControlCount())) {
+            names.add(name);
+        }
+        return names;
     }
 
     private List<SuspendedGroup> listIncompleteGroups() {

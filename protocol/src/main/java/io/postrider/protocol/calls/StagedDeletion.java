@@ -28,6 +28,7 @@ final class StagedDeletion {
     private final DeletionOrder order = new DeletionOrder();
     private final Map<String, SelectedMailbox> remaining = new LinkedHashMap<>();
     private final Map<String, Object> deleted = new LinkedHashMap<>();
+    private final Set<String> pausedNames = new LinkedHashSet<>();
     private int totalCount;
 
     StagedDeletion(Router router, SessionPool sessions, Call<Void> call) {
@@ -39,36 +40,38 @@ final class StagedDeletion {
     void deleteMailboxes(List<SelectedMailbox> mailboxes) {
         mailboxes.forEach(mailbox -> remaining.put(mailbox.name(), mailbox));
         totalCount = mailboxes.size();
-        startStage();
+        startStage(remaining.keySet());
     }
 
-    private void startStage() {
+    private void startStage(Collection<String> changedNames) {
         if (remaining.isEmpty()) {
             call.complete(null);
-        } else if (remaining.size() == 1) {
-            deleteStage(List.copyOf(remaining.keySet()));
         } else {
-            waitUntilIdle(remaining.keySet(), 1);
+            waitUntilIdle(changedNames, false, 1, this::prepareStage);
         }
     }
 
-    private void waitUntilIdle(Collection<String> names, int roundNumber) {
-        Operation operation = new Operation.WaitUntilHandled();
+    /** A sender that outlasts its destination, because an onDetach may address it, must start nothing new. */
+    private void prepareStage() {
+        List<String> stage = order.selectStage(remaining.keySet());
+        pausedNames.addAll(order.findSenders(stage));
+        pausedNames.retainAll(remaining.keySet());
+        waitUntilIdle(pausedNames, true, 1, () -> deleteStage(stage));
+    }
+
+    private void waitUntilIdle(Collection<String> names, boolean pausesInputs, int roundNumber, Runnable onIdle) {
+        Operation operation = new Operation.PrepareDeletion(pausesInputs);
         List<SelectedMailbox> mailboxes = names.stream()
                 .map(name -> new SelectedMailbox(name, getMailbox(name).location(), true))
                 .toList();
         BulkRun<OperationResult.Handled> run = new BulkRun<>(router, sessions, call, mailboxes, results -> {
             Set<String> destinations = new LinkedHashSet<>();
-            results.forEach((name, state) -> {
-                if (order.recordState(name, state)) {
-                    destinations.addAll(state.destinations());
-                }
-            });
+            results.forEach((name, state) -> destinations.addAll(order.recordState(name, state)));
             destinations.retainAll(remaining.keySet());
             if (destinations.isEmpty() || roundNumber == MAX_WAIT_ROUNDS) {
-                deleteStage(order.selectStage(remaining.keySet()));
+                onIdle.run();
             } else {
-                waitUntilIdle(destinations, roundNumber + 1);
+                waitUntilIdle(destinations, false, roundNumber + 1, onIdle);
             }
         });
         run.setExceptionMapper(this::extendException);
@@ -82,7 +85,7 @@ final class StagedDeletion {
         names.forEach(remaining::remove);
         BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, results -> {
             deleted.putAll(results);
-            startStage();
+            startStage(order.findReceivers(names, remaining.keySet()));
         });
         run.setExceptionMapper(exception -> {
             deleted.putAll(exception.getPartialResults());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param id increases within a mailbox
  * @param subject what failed, such as {@code onMessage}, {@code onTimer heartbeat} or {@code send alerts}
  * @param record the message in the {@link EventRecord} layout, or null if the subject has no message
- * @param inDoubt whether the destination of a send may have accepted it
+ * @param inDoubt whether the effect may have applied, or may still
  */
 public record DeadLetter(
         long id, String group, String subject, byte @Nullable [] record, HandlerError error, boolean inDoubt) {

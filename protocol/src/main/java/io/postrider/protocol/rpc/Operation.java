@@ -145,6 +145,14 @@ public sealed interface Operation {
     record WaitUntilHandled() implements Read {}
 
     /**
+     * Like {@link WaitUntilHandled}, but fails like a delete on a suspended group or a dead letter, whose repair can cause sends.
+     *
+     * @param pausesInputs whether to delay the mailbox's timers and clients for some seconds, while its destinations are deleted
+     */
+    @Tag(150)
+    record PrepareDeletion(boolean pausesInputs) implements Read {}
+
+    /**
      * Returns {@code Messages} without records, whose {@code nextOffset} is the durable cursor.
      *
      * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes

@@ -89,6 +89,7 @@ public sealed interface OperationResult
      * @param nextOffset the offset up to which the wait extended
      * @param destinations the mailboxes that this one's effects have addressed, for transitive waits
      * @param effectCount the number of completed effects
+     * @param ownControlCount the number of the mailbox's control effects on itself, which add no destination
      */
     @Tag(9)
     record Handled(
@@ -97,7 +98,8 @@ public sealed interface OperationResult
             List<String> destinations,
             List<DeadLetterSummary> deadLetters,
             long effectCount,
-            boolean hasDetachHandler)
+            boolean hasDetachHandler,
+            long ownControlCount)
             implements OperationResult {}
 
     /** The dead letters of one group. The other components describe its first undelivered effect, or else its first letter. */

@@ -74,8 +74,6 @@ final class AtomicCommitChecker extends Checker {
         for (Effect effect : run.getEffects()) {
             switch (effect) {
                 case Effect.Send send -> getPending(group.mailbox).sends().add(history.identifyMessage(send.body()));
-                case Effect.DeleteMailbox delete
-                when delete.force() -> history.forcedDeletePatterns.add(delete.mailbox());
                 case Effect.Log log -> getPending(group.mailbox).logTexts().add(log.text());
                 default -> {}
             }
@@ -97,11 +95,8 @@ final class AtomicCommitChecker extends Checker {
             skippedMigrations.add(mailbox.getGroup(letter.group()));
         } else if (letter.subject().startsWith("send ")) {
             SentMessage message = history.identifyMessage(letter);
-            // Only a forced delete may end before the source has learned what was accepted, and the letter must say so.
-            boolean isInDoubt =
-                    letter.inDoubt() && message.acceptance != null && mayBeDeletedByForce(message.acceptance.mailbox());
             require(
-                    getPending(findSource(message)).sends().remove(message) || isInDoubt,
+                    getPending(findSource(message)).sends().remove(message),
                     () -> message + " became a dead letter after it was delivered or became one");
         }
     }
@@ -113,13 +108,6 @@ final class AtomicCommitChecker extends Checker {
                         && message.acceptance == null
                         && getPending(source).sends().add(message),
                 () -> message + " was replayed although it is delivered or in the outbox");
-    }
-
-    private boolean mayBeDeletedByForce(MailboxHistory mailbox) {
-        return mailbox.phase == MailboxHistory.Phase.DELETED
-                && (mailbox.deletedByForce
-                        || history.forcedDeletePatterns.stream()
-                                .anyMatch(pattern -> pattern.equals(mailbox.name) || pattern.contains("*")));
     }
 
     @Override

@@ -30,6 +30,7 @@ public record CheckedCluster(
                 new SendOutcomeChecker(cluster, history),
                 new DurabilityChecker(cluster, history),
                 new HandlingChecker(cluster, history),
+                new LifecycleChecker(cluster, history),
                 new TimerChecker(cluster, history),
                 new LeakChecker(cluster, history),
                 new AgreementChecker(cluster, history)));

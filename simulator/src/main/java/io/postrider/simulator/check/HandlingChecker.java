@@ -273,6 +273,7 @@ final class HandlingChecker extends Checker {
             Handler kind = events.get(offset).kind();
             MailboxHistory.Replay replay = events.get(offset).replay();
             if (kind != Handler.TIMER
+                    && (kind == Handler.MESSAGE || offset >= group.attachOffset)
                     && (replay == null || replay.groupId() == group.state.id)
                     && group.state.definition.code().hasHandler(kind)) {
                 return offset;

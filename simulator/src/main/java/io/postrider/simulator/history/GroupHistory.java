@@ -13,6 +13,9 @@ public final class GroupHistory {
     public final MailboxHistory mailbox;
     public final String name;
     public final long startOffset;
+    /** The end of the mailbox at the attachment. Of the earlier events, the group gets only messages. */
+    public final long attachOffset;
+
     public final List<Run> runs = new ArrayList<>();
 
     /** The committed state on the shard that owns the mailbox or owned it last. */
@@ -33,6 +36,7 @@ public final class GroupHistory {
         this.state = state;
         name = state.getName();
         startOffset = state.cursor;
+        attachOffset = mailbox.events.size();
     }
 
     void recordDefinition(GroupDefinition latest) {

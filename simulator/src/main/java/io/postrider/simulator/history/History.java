@@ -40,8 +40,6 @@ public final class History {
 
     /** The group names for which a call or a committed effect has requested a forced detach. */
     public final Set<String> forcedDetachNames = new HashSet<>();
-    /** The names and globs for which a client or a committed run has requested a forced delete. */
-    public final Set<String> forcedDeletePatterns = new HashSet<>();
 
     final Scheduler scheduler;
     final HandlerRuntime handlers;

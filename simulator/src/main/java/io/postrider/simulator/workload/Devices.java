@@ -38,8 +38,14 @@ final class Devices {
     }
 
     private void sendBurst() {
-        SenderHistory sender = scheduler.drawElement(senders);
-        String mailbox = scheduler.drawElement(profile.mailboxNames());
+        sendBurst(scheduler.drawElement(senders), scheduler.drawElement(profile.mailboxNames()));
+    }
+
+    void sendBurst(String mailbox) {
+        sendBurst(scheduler.drawElement(senders), mailbox);
+    }
+
+    private void sendBurst(SenderHistory sender, String mailbox) {
         long gapMicros = scheduler.drawChance(0.4) ? 0 : scheduler.drawLogUniform(100, 10_000);
         for (long remaining = scheduler.drawLogUniform(1, scheduler.drawChance(0.03) ? 200 : 10);
                 remaining > 0;

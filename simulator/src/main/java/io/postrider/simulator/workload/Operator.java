@@ -84,9 +84,6 @@ final class Operator {
     }
 
     void deleteMailbox(String selector, boolean force) {
-        if (force) {
-            history.forcedDeletePatterns.add(selector);
-        }
         MailboxHistory mailbox = history.findConfirmedMailbox(selector);
         calls.trackCall(
                 "deleteMailbox",

@@ -35,6 +35,7 @@ final class RandomHandlers implements HandlerBehavior {
     private final Set<FailingStep> failingSteps = new HashSet<>();
     private int remainingEffects;
     private int remainingFaults = 12;
+    private String degradedMailbox = "";
     private @Nullable Run currentRun;
 
     /** An event on which one version of a group's code always throws. */
@@ -78,10 +79,16 @@ final class RandomHandlers implements HandlerBehavior {
         faults.addOptionalAction("briefcase is unencodable", 1, () -> getRun().writeUnencodableField());
     }
 
+    /** Makes the runs of the mailbox {@code name} slow, and some of them fail for good. */
+    void degradeMailbox(String name) {
+        degradedMailbox = name;
+    }
+
     /** Afterwards handlers succeed and start nothing new. */
     void stop() {
         remainingEffects = 0;
         remainingFaults = 0;
+        degradedMailbox = "";
         failingSteps.clear();
     }
 
@@ -100,6 +107,12 @@ final class RandomHandlers implements HandlerBehavior {
         if (remainingFaults > 0 && scheduler.drawChance(faultProbability)) {
             remainingFaults--;
             faults.runRandomAction();
+        }
+        if (run.getInvocation().mailbox().equals(degradedMailbox)) {
+            run.setDurationMs(20);
+            if (scheduler.drawChance(run.getInvocation().message() == null ? 0.15 : 0.03)) {
+                failingSteps.add(identifyStep(run));
+            }
         }
         if (!failingSteps.isEmpty() && failingSteps.contains(identifyStep(run))) {
             run.throwError("permanent failure");

@@ -15,6 +15,7 @@ import java.util.List;
 /** The clients and handlers of one seed. */
 public final class RandomWorkload {
     private static final String ALL_MAILBOXES = "box/*";
+    private static final int LIFECYCLE_ACTION_COUNT = 60;
     private static final List<String> HOOKS = List.of(
             "allowCreate",
             "allowAttach",
@@ -31,6 +32,7 @@ public final class RandomWorkload {
     private final Scheduler scheduler;
     private final Profile profile;
     private final ActionMix actions;
+    private final Devices devices;
     private final CallTracker calls;
     private final GroupFactory groups;
     private final RandomHandlers handlers;
@@ -56,7 +58,8 @@ public final class RandomWorkload {
         cleanupCalls = new CallTracker(checked);
         cleanupOperator = new Operator(checked, cleanupCalls, groups);
         actions = new ActionMix(cluster);
-        new Devices(checked, profile).addActions(actions);
+        devices = new Devices(checked, profile);
+        devices.addActions(actions);
         addControlActions();
         addReadActions();
     }
@@ -147,8 +150,50 @@ public final class RandomWorkload {
             beforeAction.run();
             actions.runRandomAction();
         }
+        if (scheduler.drawChance(0.3)) {
+            runLifecycleActions(beforeAction);
+        }
         // The last burst of messages starts within this time.
         scheduler.runFor(150);
+    }
+
+    /** Changes one mailbox while its handlers are slow and often fail, so that operations overlap and fail halfway. */
+    private void runLifecycleActions(Runnable beforeAction) {
+        String name = drawMailbox();
+        Subscriber subscriber = new Subscriber(checked, calls, drawOperator().client, name, "fast-reader");
+        ActionMix mix = new ActionMix(checked.cluster());
+        mix.addAction("send", 8, () -> devices.sendBurst(name));
+        mix.addAction("createMailbox", 1, () -> createMailbox(name));
+        mix.addAction(
+                "attachGroup", 2, () -> drawOperator().attachGroup(name, groups.defineGroup(drawGroup(), null, false)));
+        mix.addAction(
+                "detachGroup",
+                4,
+                () -> GroupFactory.NAMES.forEach(group -> drawOperator().detachGroup(name, group, false)));
+        mix.addAction("resumeGroup", 4, () -> drawOperator().resumeGroup(name, drawGroup(), scheduler.drawChance(0.5)));
+        mix.addOptionalAction(
+                "replaceGroup",
+                6,
+                () -> drawOperator().replaceGroup(name, groups.defineGroup(drawGroup(), null, false), false));
+        mix.addOptionalAction(
+                "setParams",
+                3,
+                () -> drawOperator()
+                        .setParams(name, drawGroup(), scheduler.getRandom().nextInt(100), false));
+        mix.addOptionalAction("moveMailbox", 2, () -> drawOperator().moveMailbox(name, groups.drawTarget()));
+        mix.addOptionalAction("replayDeadLetters", 2, () -> drawOperator().replayDeadLetters(name, true));
+        if (profile.deletesMailboxes()) {
+            mix.addOptionalAction("deleteMailbox", 1, () -> drawOperator().deleteMailbox(name, false));
+        }
+        handlers.degradeMailbox(name);
+        for (int remaining = LIFECYCLE_ACTION_COUNT; remaining > 0; remaining--) {
+            for (long stepCount = scheduler.drawLogUniform(1, 20); stepCount > 0; stepCount--) {
+                scheduler.runFor(5);
+                subscriber.runRandomStep();
+            }
+            beforeAction.run();
+            mix.runRandomAction();
+        }
     }
 
     /** Lets the cluster, now free of faults, finish all work. Half of the seeds then delete everything. */

@@ -52,6 +52,7 @@ class DeleteEffectTest {
         });
         scenario.waitUntilHandled("parent");
         assertThat(parent.state.getDeadLetters().getFirst().error().message()).contains("made no progress");
+        assertThat(parent.state.getDeadLetters().getFirst().inDoubt()).isTrue();
         assertThat(child.state.deleting).isTrue();
     }
 

@@ -8,7 +8,6 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
-import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
@@ -54,19 +53,21 @@ class DeletionTest {
     }
 
     @Test
-    void forcedDeleteDoesNotWaitForAnUnreachableSourceWhoseLetterIsInDoubt() {
-        cluster.getNetwork()
-                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
-                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
-                                && execute.groups().getFirst().operation() instanceof Operation.ReleaseRoute));
+    void forcedDeleteKeepsTheNameUntilAnUnreachableSourceKnowsWhatWasAccepted() {
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                        && execute.groups().getFirst().operation() instanceof Operation.ReleaseRoute);
+        cluster.getNetwork().addFilter(filter);
         MailboxHistory source = sendToSelfDeletingJob();
         scenario.scheduler.runFor(10_000);
         assertThat(cluster.await(operator.listNames("job", 1))).hasSize(1);
-        scenario.history.forcedDeletePatterns.add("job");
-        cluster.await(operator.deleteMailbox(Selector.of("job"), true));
+        CompletableFuture<?> deletion = operator.deleteMailbox(Selector.of("job"), true);
+        scenario.scheduler.runFor(10_000);
+        cluster.getNetwork().removeFilter(filter);
+        cluster.await(deletion);
         scenario.moveMailbox("source", scenario.getMachine(2));
         scenario.finishAndCheck();
-        assertThat(source.state.getDeadLetters()).singleElement().matches(DeadLetter::inDoubt);
+        assertThat(source.state.getDeadLetters()).isEmpty();
     }
 
     @ParameterizedTest

@@ -50,6 +50,8 @@ public final class AppendServer {
     /** The key of a part of a {@link SplitBatch}. No mailbox has this id. */
     private static final long ADMITTED_PART = 0;
 
+    public final InputPauses pauses;
+
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
@@ -76,6 +78,7 @@ public final class AppendServer {
 
     public AppendServer(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, ShardReporter reporter) {
         this.leadership = leadership;
+        pauses = new InputPauses(leadership, scheduler.timers);
         this.scheduler = scheduler;
         this.moves = moves;
 
@@ -188,11 +191,17 @@ public final class AppendServer {
                 proposeExcept(batch, Map.of(), _ -> Reason.DISK_FULL);
             } else if (deferred.isEmpty()
                     && moves.throttledMailboxIds.isEmpty()
+                    && pauses.isEmpty()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
                     && !hasMailbox(batch.runs(), this::hasDeparted)) {
                 proposeRuns(batch.runs(), batch, batch.responder());
             } else {
-                proposeExcept(batch, deferred, mailboxId -> findRefusalReason(mailboxId, maxBacklogCount));
+                proposeExcept(
+                        batch,
+                        deferred,
+                        mailboxId -> batch.principal().role() != Role.NODE && pauses.isPaused(mailboxId)
+                                ? Reason.THROTTLED
+                                : findRefusalReason(mailboxId, maxBacklogCount));
             }
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {

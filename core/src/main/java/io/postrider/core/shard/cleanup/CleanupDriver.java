@@ -13,7 +13,6 @@ import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +25,6 @@ public final class CleanupDriver {
 
     private final Leadership leadership;
     private final Map<Integer, DirectoryBatch> batches = new TreeMap<>();
-    private final Map<Long, RouteRelease> routeReleases = new HashMap<>();
     private final DeferredTask flush;
 
     private record DirectoryBatch(
@@ -52,7 +50,6 @@ public final class CleanupDriver {
         DeletionNotice notice = leadership.state.deletionNotices.getOrDefault(
                 mailboxId, new DeletionNotice(mailboxId, List.of(), List.of()));
         RouteRelease release = new RouteRelease(leadership, deletion.name(), notice, () -> {
-            routeReleases.remove(mailboxId);
             DirectoryBatch batch = addToBatch(
                     deletion.name(),
                     () -> leadership.propose(new Command.ForgetDeletion(mailboxId), 0, _ -> onRemoved.run()));
@@ -64,16 +61,7 @@ public final class CleanupDriver {
                 sendBatches();
             }
         });
-        routeReleases.put(mailboxId, release);
         release.callSources();
-    }
-
-    /** Call it for each attempt of a forced delete whose mailbox is deleted but still has its name. */
-    public void onForcedDelete(long mailboxId) {
-        RouteRelease release = routeReleases.get(mailboxId);
-        if (release != null) {
-            release.abandonIfStalled();
-        }
     }
 
     public void closeChannel(ChannelClosure closure) {

@@ -6,7 +6,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
-import io.postrider.core.shard.cleanup.CleanupDriver;
+import io.postrider.core.shard.append.InputPauses;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -37,16 +37,15 @@ public final class OperationEvaluator {
     private final ShardState state;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
-    private final CleanupDriver cleanup;
+    private final InputPauses pauses;
     private final CreationVerifier creations;
     private final ForwardingWait forwarding;
 
-    public OperationEvaluator(
-            Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, CleanupDriver cleanup) {
+    public OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, InputPauses pauses) {
+        this.pauses = pauses;
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
-        this.cleanup = cleanup;
         state = leadership.state;
         creations = new CreationVerifier(leadership);
         forwarding = new ForwardingWait(leadership, scheduler);
@@ -101,9 +100,6 @@ public final class OperationEvaluator {
     private @Nullable OperationResult evaluateAbsent(Item item) {
         long mailboxId = item.request.mailboxId();
         if (item.operation instanceof Operation.Delete delete && state.deletions.containsKey(mailboxId)) {
-            if (delete.force()) {
-                cleanup.onForcedDelete(mailboxId);
-            }
             return delete.awaitResult() ? null : OperationResult.COMPLETED;
         }
         if (item.operation instanceof Operation.ReleaseRoute && state.deletions.containsKey(mailboxId)) {
@@ -141,6 +137,7 @@ public final class OperationEvaluator {
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
             case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
+            case Operation.PrepareDeletion prepare -> prepareDeletion(item, mailbox, prepare);
             case Operation.Poll poll -> pollMessages(mailbox, poll);
             case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
             case Operation.ListSuspensions list ->
@@ -175,6 +172,16 @@ public final class OperationEvaluator {
         return group.cursor == group.getStartedOffset() && leadership.growth.isPausedByAppliedState(group);
     }
 
+    private @Nullable OperationResult prepareDeletion(Item item, Mailbox mailbox, Operation.PrepareDeletion operation) {
+        if (mailbox.findSuspendedGroup() != null || !mailbox.getDeadLetters().isEmpty()) {
+            return DeletionRules.findObstacle(mailbox);
+        }
+        if (operation.pausesInputs()) {
+            pauses.pauseMailbox(mailbox);
+        }
+        return checkHandled(item, mailbox);
+    }
+
     private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
@@ -201,7 +208,8 @@ public final class OperationEvaluator {
                 Descriptions.summarizeDeadLetters(
                         mailbox, leadership.context.loop().getWallClockMs()),
                 mailbox.outbox == null ? 0 : mailbox.outbox.getCompletedCount(),
-                mailbox.hasHandler(Handler.DETACH));
+                mailbox.hasHandler(Handler.DETACH),
+                mailbox.ownControlCount);
     }
 
     /** The resume token keeps the target fixed across attempts, so that continuous traffic cannot prolong the wait. */

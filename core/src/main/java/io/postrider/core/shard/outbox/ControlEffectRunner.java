@@ -40,20 +40,26 @@ final class ControlEffectRunner {
             case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
             case Effect.AttachGroups attach ->
                 executeOnBoundTarget(
-                        source, attach.mailbox(), requestId, new Operation.AttachGroups(attach.groups()), onResult);
+                        source,
+                        attach.mailbox(),
+                        requestId,
+                        new Operation.AttachGroups(attach.groups()),
+                        onResult,
+                        callback);
             case Effect.DetachGroup detach ->
                 executeOnBoundTarget(
                         source,
                         detach.mailbox(),
                         requestId,
                         new Operation.DetachGroup(detach.group(), detach.force(), false),
-                        onResult);
+                        onResult,
+                        callback);
             case Effect.DeleteMailbox delete -> {
                 // A mailbox cannot await its own deletion, which waits for its outbox.
                 Operation operation =
                         new Operation.Delete(delete.force(), !delete.mailbox().equals(source.name));
                 DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
-                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), requestId, operation, wait));
+                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), requestId, operation, wait, callback));
                 yield wait.call;
             }
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
@@ -120,7 +126,8 @@ final class ControlEffectRunner {
             String target,
             RequestId requestId,
             Operation operation,
-            ClusterAccess.OperationCallback onResult) {
+            ClusterAccess.OperationCallback onResult,
+            Consumer<@Nullable Failure> onUnknownTarget) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
         long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
@@ -129,8 +136,8 @@ final class ControlEffectRunner {
         }
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
-            if (result instanceof Failure) {
-                onResult.onResult(targetId, result);
+            if (result instanceof Failure failure) {
+                onUnknownTarget.accept(failure);
                 return;
             }
             Runnable onBound =

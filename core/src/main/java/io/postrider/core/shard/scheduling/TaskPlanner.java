@@ -60,6 +60,7 @@ final class TaskPlanner {
         boolean settled = group.proposedVersion == group.version;
         if (!group.hasWork()
                 || group.awaitsHeapSpace
+                || group.isAtReleasedEvent()
                 || (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
                 || group.runningLaneIndex != Group.NONE
                 || (group.slot == Group.NONE && !group.isLoadable())) {
@@ -90,7 +91,7 @@ final class TaskPlanner {
                 if (event.sequence() == group.id) {
                     return addReplayTask(group);
                 }
-            } else if (group.definition.code().hasHandler(event.kind())) {
+            } else if (group.definition.code().hasHandler(event.kind()) && !event.precedesGroup(group)) {
                 return addEventTask(group, event);
             }
         }

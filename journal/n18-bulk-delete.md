@@ -1,0 +1,12 @@
+# A failed bulk delete removed later stages
+
+| | |
+|---|---|
+| Found by | A tester (a model) |
+| Symptom | The middle stage of a pipeline was suspended. The delete threw, but the last stage was gone, and 50 outputs became dead letters. |
+| Cause | Idle mailboxes were deleted together, and a suspended one counted as idle. |
+| Fix | A suspended group or a dead letter fails the wait that precedes a stage. Stages always follow the known routes, also after a cycle. |
+| Test | `IncompleteOperationTest.failedBulkDeleteKeepsTheLaterStages` and `vetoedBulkDeleteKeepsTheLaterStages` |
+| Cost | An idle chain takes one stage per mailbox. One suspended group keeps all selected mailboxes. |
+
+The order alone is not enough: a group that fails at its first message has no route yet.

@@ -1,0 +1,84 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shows the known issues of journal/lifecycle-limits.md. */
+class LifecycleLimitsTest {
+    private static final GroupSpec GROUP = HandlerRuntime.defineGroup("check", "version 1");
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withQueueLimits(20_000, 20_000, 1000));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final ClusterClient operator = scenario.operator;
+
+    @Test
+    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
+    void firstGroupGetsAnyNumberOfAcknowledgedMessages() {
+        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0));
+        var subscription = cluster.await(operator.openSubscription("rig", "reader"));
+        scenario.sendMessages(scenario.openStream("rig"), 150);
+        cluster.await(subscription.acknowledge(rig.events.size() - 1));
+        scenario.scheduler.runFor(1000);
+
+        assertThat(cluster.await(operator.attachGroup(Selector.of("rig"), GROUP)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K33", withExceptions = AssertionError.class)
+    void cycleThatDoublesItsMessagesBeyondTheLimitsEnds() {
+        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            for (int count = 0; count < 2 && message != null && message.offset() < 255; count++) {
+                scenario.history.emitMessage(run, "rig", 2000);
+            }
+        });
+
+        scenario.openStream("rig");
+        scenario.scheduler.runFor(60_000);
+
+        assertThat(rig.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(511);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K66", withExceptions = AssertionError.class)
+    void bulkDeleteDeliversTheFirstSendOfOneDetachHandlerToAnother() {
+        scenario.createMailbox("stage/first", scenario.getMachine(0), "check");
+        scenario.createMailbox("stage/last", scenario.getMachine(1), "check");
+        scenario.openStream("stage/last");
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().mailbox().equals("stage/first")) {
+                scenario.history.emitMessage(run, "stage/last", 20);
+            }
+        });
+
+        assertSuccess(operator.deleteMailbox(Selector.of("stage/*"), false));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K67", withExceptions = AssertionError.class)
+    void detachCanBeRepeated() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        cluster.await(operator.detachGroup(Selector.of("rig"), "check", false));
+
+        assertSuccess(operator.detachGroup(Selector.of("rig"), "check", false));
+    }
+
+    private void assertSuccess(CompletableFuture<?> call) {
+        cluster.waitUntil("the call ends", call::isDone);
+        assertThat(call).isCompleted();
+    }
+}
