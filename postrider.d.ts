@@ -605,7 +605,7 @@ interface DeadLetter {
   subject: string;
   message: Message | null;
   error: HandlerError;
-  /** Whether the destination of a send may have accepted it before its forced deletion. */
+  /** Whether the effect may have applied, as after a forced recovery, or may still, as for a stalled delete. */
   inDoubt: boolean;
   id: string;
 }

@@ -32,7 +32,6 @@
   ones wait over 10 s. Under such faults the first suspension takes 6 to over 10 s.
 - On a saturated core, a group that calls `Array.from({length: 2e9})` was suspended after 17 to 41 s, and twice after 64 and 93 s. That fails the black-box check's limit of 60 s for a call.
 - Beside uninterruptible Java handlers, other Java groups have a p99 of 1.0 to 1.3 s.
-- During a repair, `replaceGroup` can take a healthy group with runs over 1 ms for a faulty one, and give its backlog to the new code.
 - Messages that precede a node's first attach wait 290 to 460 ms. A running control effect delays those of other groups.
 - With 4,000 mailboxes, timers added 4 to 11% of CPU time and up to 35% to the p99. A repeating timer costs a commit per expiration.
 - Each commit compares a large typed array in full (7 to 9 ms per 10 MB), and replicates a changed string whole.
