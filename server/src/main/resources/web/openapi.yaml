@@ -26,7 +26,11 @@ paths:
           content:
             application/json:
               schema:
-                { type: object, properties: { generation: { type: integer }, maxRequestBytes: { type: integer } } }
+                type: object
+                properties:
+                  generation: { type: integer }
+                  maxRequestBytes: { type: integer }
+                  needsClose: { type: boolean, description: Whether DELETE /v1/channels has an effect for this token. }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels:
     post:
@@ -51,10 +55,18 @@ paths:
                   - type: array
                     items: { oneOf: [$ref: "#/components/schemas/Channel", $ref: "#/components/schemas/Error"] }
         default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: closeChannel
+      summary: Close an operator's channel, so that an issued token can take its sender name
+      description: It has no effect with a device token. The body may be an array of objects with the member channel.
+      parameters: [{ name: channel, in: query, schema: { type: string } }, $ref: "#/components/parameters/timeoutMs"]
+      responses:
+        "200": { description: "An empty object or, for an array, that or an error for each item." }
+        default: { $ref: "#/components/responses/Error" }
   /v1/messages:
     post:
       operationId: sendMessages
-      summary: Save consecutive messages; sequences that are already saved are acknowledged again
+      summary: Save consecutive messages; a repeat is acknowledged again, and other bodies get SEQUENCE_CONFLICT
       parameters: [$ref: "#/components/parameters/timeoutMs"]
       requestBody:
         required: true
@@ -120,6 +132,11 @@ paths:
         in: query
         description: Makes the request fail if the mailbox was deleted and created again.
         schema: { type: string }
+      - name: sessionId
+        in: query
+        description: With requestSequence, identifies an open or delete, whose copies then have no further effect.
+        schema: { type: string }
+      - { name: requestSequence, in: query, schema: { type: integer, minimum: 1 } }
       - $ref: "#/components/parameters/timeoutMs"
     post:
       operationId: openSubscription
@@ -294,6 +311,7 @@ components:
         site: { type: string, description: The sender's site in traffic statistics. }
         generation: { type: integer, description: A result of /v1/senders. Without it a new generation is allocated. }
         clientId: { type: string, description: The client that answers queries for this channel. }
+        replacedChannelId: { type: string, description: An abandoned channel of this generation to fence. }
     Channel:
       type: object
       required: [channel, lastSequence, generation]
@@ -340,7 +358,7 @@ components:
         lastSequence: { type: integer, description: The last sequence that the mailbox has saved. }
         ignoredCount:
           type: integer
-          description: The number of leading bodies whose sequences an earlier request had used. Absent if it is 0.
+          description: The number of leading bodies whose sequences were saved before format 3. Absent if it is 0.
     Error:
       type: object
       required: [error]

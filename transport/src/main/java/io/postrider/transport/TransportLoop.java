@@ -157,6 +157,8 @@ public final class TransportLoop implements EventLoop, Network {
     }
 
     void start() {
+        // A connection that is still dialling has no channel whose closing would release its frames.
+        executor.addShutdownHook(() -> connections.forEach(Connection::close));
         executor.scheduleWithFixedDelay(() -> runTask(this::sweepConnections), 1, 1, TimeUnit.MINUTES);
     }
 

@@ -48,6 +48,18 @@ class TransportTest {
                 .allSatisfy(endpoint -> assertThat(endpoint.failures).isEmpty());
     }
 
+    @Test
+    void closingReleasesAConnectionThatIsStillDialling() {
+        TestEndpoint client = addEndpoint(new TestEndpoint(CLUSTER));
+        client.callOnLoop(0, loop -> {
+            loop.getPeer(server.info, 0).send(FrameType.REQUEST, new Slice(new byte[1], 0, 1));
+            client.close();
+            return null;
+        });
+        client.close();
+        assertThat(client.transport.getStatistics().openConnections().sum()).isZero();
+    }
+
     @ParameterizedTest
     @EnumSource
     void echoesFramesOnTheLoopOfTheShard(Role role) throws Exception {

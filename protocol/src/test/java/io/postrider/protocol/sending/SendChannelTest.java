@@ -1,5 +1,6 @@
 package io.postrider.protocol.sending;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.postrider.protocol.routing.ModelCluster.getDataShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -167,6 +168,20 @@ class SendChannelTest {
         assertThat(channel.sendAndAwaitFailure()).isEqualTo(ErrorCode.SENDER_EXPIRED);
         assertThat(channel.inDoubt).isFalse();
         assertThat(recreated.valuesBySender).isEmpty();
+    }
+
+    /** Without the doubt, {@code sendMessage} would send the message to the new mailbox. */
+    @Test
+    @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
+    void reportsNoDoubtIfTheMailboxWasRecreatedBeforeARetransmittedSend() {
+        RecordingChannel channel = openWarmChannel("box", 1);
+        cluster.shards.deleteMailbox("box");
+        cluster.shards.createMailbox("box", getDataShard(2));
+        cluster.nodes.get(1).frozen = true;
+
+        channel.sendAndAwaitFailure();
+
+        assertThat(channel.inDoubt).isFalse();
     }
 
     @Test

@@ -83,10 +83,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 ReferenceCountUtil.release(message);
             }
         }
-        if (isInputClosed && !responding) {
-            context.close();
-        } else {
+        if (!isInputClosed) {
             context.channel().config().setAutoRead(input.isEmpty());
+        } else if (!responding) {
+            context.close();
         }
     }
 

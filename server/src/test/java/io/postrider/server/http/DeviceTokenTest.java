@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,6 +156,14 @@ class DeviceTokenTest {
                             .join())
                     .isZero();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K43", withExceptions = AssertionError.class)
+    void sharedTokenCannotFenceAnOpenSenderOfTheOperator() throws Exception {
+        String requestLine = "POST /v1/channels?sender=displaced&mailbox=token/rig/1";
+        cluster.sendRequest(0, cluster.file.token(), requestLine, "").readField("/channel");
+        assertThat(cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, "").status()).isEqualTo(403);
     }
 
     @Test

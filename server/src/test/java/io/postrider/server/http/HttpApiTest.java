@@ -290,7 +290,7 @@ class HttpApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1})
+    @ValueSource(ints = {1, 1000})
     void requestsBeforeAHalfCloseAreAnswered(int requestCount) throws IOException {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(),

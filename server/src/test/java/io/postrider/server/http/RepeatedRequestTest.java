@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.runtime.Role;
@@ -107,6 +108,15 @@ class RepeatedRequestTest {
                     .isEqualTo(200);
         }
         assertThat(pollBodies()).containsExactly("1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K26", withExceptions = AssertionError.class)
+    void lateOpenWithoutAGenerationDoesNotFenceItsRetry() throws Exception {
+        String retriedChannel = openChannel("");
+        // A proxy delivers the first copy now, on a connection that it keeps open.
+        openChannel("");
+        assertThat(sendBodies(retriedChannel, 1, "1").status()).isEqualTo(200);
     }
 
     private Result sendRequest(String requestLine, String query) throws Exception {
