@@ -121,7 +121,8 @@ def probe_http(_, settings):
             opened["lastSequence"],
             send_bodies(previous, base + 1, "fenced"),
             send_bodies(opened, base + 1, base + 1, base + 2),
-            send_bodies(opened, base + 2, "repeated", base + 3),
+            send_bodies(opened, base + 2, "different", base + 3),
+            send_bodies(opened, base + 2, base + 2, base + 3),
             send_bodies(opened, base + 5, "skipped"),
         ]
         print_record("probeHttp", startMs=start_ms, result=responses)

@@ -77,7 +77,8 @@ final class ChannelApplier {
             claims = SequenceClaims.createEmpty(savedSequence, 0);
         }
         OperationResult.ClaimVerdict verdict = claims.compareHashes(baseSequence, claim.hashes());
-        if (verdict == OperationResult.ClaimVerdict.ACCEPTED) {
+        long lastSequence = baseSequence + claim.hashes().length / Integer.BYTES;
+        if (verdict == OperationResult.ClaimVerdict.ACCEPTED && lastSequence > savedSequence) {
             channel.claims = claims.addRequest(baseSequence, claim.hashes());
             mailbox.recordChannelChange(channel.id);
         }

@@ -63,6 +63,7 @@ class SequenceClaimTest {
         assertThat(claimSequences(3, 13, 14).verdict()).isEqualTo(UNVERIFIABLE);
         generation++;
         shard.execute(1, new Operation.OpenChannel(createSender(), null, null, null));
+        assertThat(claimSequences(1, 11, 12)).isEqualTo(new Claimed(ACCEPTED, 3, 3));
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(claimSequences(3, 13, 14)).isEqualTo(new Claimed(ACCEPTED, 3, 3));
         }

@@ -1,6 +1,5 @@
 package io.postrider.protocol.sending;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.postrider.protocol.routing.ModelCluster.getDataShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +21,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All durations are in virtual time, with a round trip of 1 ms. */
 class SendChannelTest {

@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks issued tokens on both the wire format and HTTP. */
 @ExtendWith(TestCluster.Resolver.class)
@@ -163,7 +163,9 @@ class DeviceTokenTest {
     void sharedTokenCannotFenceAnOpenSenderOfTheOperator() throws Exception {
         String requestLine = "POST /v1/channels?sender=displaced&mailbox=token/rig/1";
         cluster.sendRequest(0, cluster.file.token(), requestLine, "").readField("/channel");
-        assertThat(cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, "").status()).isEqualTo(403);
+        assertThat(cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, "")
+                        .status())
+                .isEqualTo(403);
     }
 
     @Test

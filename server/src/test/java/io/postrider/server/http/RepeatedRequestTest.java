@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.runtime.Role;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends late and repeated copies of the requests that change state. */
 @ExtendWith(TestCluster.Resolver.class)

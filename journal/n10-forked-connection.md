@@ -1,0 +1,8 @@
+# N10: Forked Python workers shared a connection
+
+- **Found by:** a tester (a model).
+- **Symptom:** Readings reached the wrong mailbox, and reads returned another worker's briefcase.
+- **Cause:** A child inherited the idle sockets of the pool.
+- **Fix:** The pool has a lock for each process id, and drops inherited connections at its first use in a child. A subscription ignores an
+  inherited prefetch.
+- **Test:** `test_forked_process_opens_its_own_connection` in `python/tests/test_failures.py`.

@@ -1,0 +1,16 @@
+# N3: A failover gave a first HTTP attempt `ignoredCount`
+
+- **Found by:** a tester (a model).
+- **Symptom:** After one leader kill, devices that followed the manual sent 100 readings twice, and Python senders failed with
+  `SENDER_FENCED`.
+- **Cause:** The serving node guessed from its own retransmissions whether saved sequences were those of the request. It split a request
+  into runs, and a retransmitted run found the later ones saved.
+- **Fix:** The node first logs `ClaimSequences` with a hash of each body, and appends only if the channel accepts the claim. The channel
+  keeps the hashes of its latest request and a digest at the start of 31 earlier ones (`SequenceClaims`). Equal bodies pass, whoever
+  repeated them, and others are refused. The messages wait in a paused `SendChannel` meanwhile, so timers still wait for them.
+- **Test:** `RepeatedRequestTest.copiesOfALargeRequestGetTheSameResponse`, and `SequenceClaimTest` for the state.
+- **Cost:** A second log entry for each HTTP send. Each HTTP channel holds 4 bytes per body of its latest request, and up to about 330 bytes
+  more. Other bodies pass for a repeat with a probability of 2^-32.
+- **Not built:** A check in each run cannot refuse a request as a whole, because a retransmission splits it differently. One digest per
+  request would refuse a retry with a smaller batch, which the Python client sends on a slow link. An id per HTTP attempt would report the
+  retry of a proxy as new data.
