@@ -233,6 +233,20 @@ class JavaReloadTest {
     }
 
     @Test
+    void groupOfFormat1ReadsTheDefaultClasses() {
+        GroupDefinition definition = defineGroup("", """
+                List<Object> readings = (List) state.getOrDefault("readings", new ArrayList<>());
+                readings.add(message.getBody());
+                state.put("readings", List.copyOf(readings));""");
+        try (TestGroup group = new TestGroup(definition.withConstantsTime(1000))) {
+            group.commit(1);
+            group.simulateMove();
+            group.commit(2);
+            assertThat(group.getBriefcaseJson()).isEqualTo("{'readings':[1,2]}");
+        }
+    }
+
+    @Test
     void handWrittenCodecRestoresValuesAndMayOmitOnlyTransientFields() {
         String source = """
                 import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.util.*;

@@ -36,10 +36,10 @@ final class BriefcaseCodec {
         reader = new BriefcaseReader(constants);
     }
 
-    Object decode(BriefcaseChange stored, Function<ValueReader, Object> read) {
+    Object decode(BriefcaseChange stored, boolean usesHints, Function<ValueReader, Object> read) {
         HeapGuard.checkCodecSpace(Briefcase.measureChange(stored));
         byte[] value = Values.encodeBriefcase(stored);
-        return reader.readBriefcase(value, TypeHint.collectHints(stored, value.length), read);
+        return reader.readBriefcase(value, usesHints ? TypeHint.collectHints(stored, value.length) : List.of(), read);
     }
 
     /** Throws {@link IllegalArgumentException} if the group has state that the result would not restore. */

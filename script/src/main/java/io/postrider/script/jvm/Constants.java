@@ -81,14 +81,22 @@ final class Constants {
 
     @Nullable
     String findPath(Object object) {
+        String path = findOwnPath(object);
+        return path != null ? path : loader.libraryConstants.findPath(object);
+    }
+
+    private @Nullable String findOwnPath(Object object) {
         String path = pathsByObject.get(object);
-        return path != null || parent == null ? path : parent.findPath(object);
+        return path != null || parent == null ? path : parent.findOwnPath(object);
     }
 
     @Nullable
     Object findObject(String path) {
         Object object = objectsByPath.get(path);
-        return object != null || parent == null ? object : parent.findObject(path);
+        if (object != null) {
+            return object;
+        }
+        return parent == null ? loader.libraryConstants.findObject(path) : parent.findObject(path);
     }
 
     /** Returns whether a field is transient, or has an object whose changes {@link #checkUnchanged} cannot see. */
@@ -119,7 +127,7 @@ final class Constants {
     }
 
     private void addObject(String path, @Nullable Object object) {
-        if (object != null && !Scalars.isScalar(object) && findPath(object) == null) {
+        if (object != null && !Scalars.isScalar(object) && findOwnPath(object) == null) {
             pathsByObject.put(object, path);
             objectsByPath.put(path, object);
             unvisited.add(object);

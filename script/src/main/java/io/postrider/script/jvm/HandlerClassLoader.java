@@ -2,24 +2,33 @@ package io.postrider.script.jvm;
 
 import io.postrider.script.worker.ScriptThread;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.Superclass;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.net.URL;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -38,8 +47,11 @@ final class HandlerClassLoader extends ClassLoader {
     private static final Set<String> RUNTIME_CLASS_NAMES = Set.of(
             ScriptThread.class.getName(),
             OrderedCollections.class.getName(),
+            LibraryConstants.class.getName(),
             Scalars.class.getName(),
             NestedArrays.class.getName());
+
+    final LibraryConstants libraryConstants = new LibraryConstants(this);
 
     private final HandlerJar jar;
     private final String handlerClassName;
@@ -67,15 +79,25 @@ final class HandlerClassLoader extends ClassLoader {
         return !uncheckedClassNames.isEmpty();
     }
 
-    /** Runs the static initializers. */
+    /** Runs the static initializers in the order of their first reference, which decides the values in a cycle. */
     Constants getStatics() throws ClassNotFoundException {
-        SortedSet<String> names = new TreeSet<>();
-        collectUsedClasses(handlerClassName, names);
+        Set<String> usedNames = new LinkedHashSet<>();
+        collectUsedClasses(handlerClassName, true, usedNames);
+        for (String name : usedNames) {
+            Class.forName(name, true, this);
+        }
+        uncheckedClassNames.removeAll(usedNames);
+
+        // An object has the path of its first field in this order, and briefcases of format 2 have those without
+        // interfaces.
+        SortedSet<String> firstNames = new TreeSet<>();
+        collectUsedClasses(handlerClassName, false, firstNames);
+        Set<String> names = new LinkedHashSet<>(firstNames);
+        names.addAll(new TreeSet<>(usedNames));
         List<Class<?>> classes = new ArrayList<>();
         for (String name : names) {
-            classes.add(Class.forName(name, true, this));
+            classes.add(loadClass(name));
         }
-        uncheckedClassNames.removeAll(names);
         return new Constants(this, classes);
     }
 
@@ -121,7 +143,43 @@ final class HandlerClassLoader extends ClassLoader {
                 classFile.parse(content),
                 ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(PollInserter::new)
                                 .andThen(new DeterminismTransform(isOwnName(name))))
-                        .andThen(replaceSuperclass));
+                        .andThen(replaceSuperclass)
+                        .andThen(ClassTransform.transformingMethodBodies(
+                                method -> !isOwnName(name)
+                                        && method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME),
+                                HandlerClassLoader::registerBeforeReturn)));
+    }
+
+    private static void registerBeforeReturn(CodeBuilder builder, CodeElement element) {
+        if (element instanceof ReturnInstruction) {
+            builder.invokestatic(
+                            ConstantDescs.CD_MethodHandles,
+                            "lookup",
+                            MethodTypeDesc.of(ConstantDescs.CD_MethodHandles_Lookup))
+                    .invokestatic(
+                            ClassDesc.of(LibraryConstants.class.getName()),
+                            "registerClass",
+                            MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_MethodHandles_Lookup));
+        }
+        builder.with(element);
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+        URL url = jar.findUrl(name);
+        return url == null ? super.getResource(name) : url;
+    }
+
+    /** The node's providers of a service would not implement the jar's copy of its interface. */
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+        URL url = jar.findUrl(name);
+        if (url != null) {
+            return Collections.enumeration(List.of(url));
+        }
+        return hasClass(name.replaceFirst("^META-INF/services/", ""))
+                ? Collections.emptyEnumeration()
+                : super.getResources(name);
     }
 
     @Override
@@ -136,13 +194,19 @@ final class HandlerClassLoader extends ClassLoader {
     }
 
     /** Follows member references only: a jar may also hold the client program, which must not be initialized. */
-    private void collectUsedClasses(String className, Set<String> names) {
+    private void collectUsedClasses(String className, boolean followsInterfaces, Set<String> names) {
         byte[] content = jar.findClassFile(className);
         if (content != null && isOwnName(className) && names.add(className)) {
-            for (PoolEntry entry : ClassFile.of().parse(content).constantPool()) {
+            ClassModel model = ClassFile.of().parse(content);
+            List<ClassEntry> references = new ArrayList<>();
+            for (PoolEntry entry : model.constantPool()) {
                 if (entry instanceof MemberRefEntry member) {
-                    collectUsedClasses(member.owner().asInternalName().replace('/', '.'), names);
+                    references.add(member.owner());
                 }
+            }
+            references.addAll(followsInterfaces ? model.interfaces() : List.of());
+            for (ClassEntry reference : references) {
+                collectUsedClasses(reference.asInternalName().replace('/', '.'), followsInterfaces, names);
             }
         }
     }

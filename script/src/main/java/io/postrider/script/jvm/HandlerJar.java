@@ -3,11 +3,18 @@ package io.postrider.script.jvm;
 import io.postrider.script.worker.LimitExceededException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +49,33 @@ final class HandlerJar {
 
     byte @Nullable [] findFile(String path) {
         return filesByPath.get(path);
+    }
+
+    @Nullable
+    URL findUrl(String path) {
+        byte[] content = findFile(path);
+        if (content == null) {
+            return null;
+        }
+        URLStreamHandler handler = new URLStreamHandler() {
+            @Override
+            protected URLConnection openConnection(URL url) {
+                return new URLConnection(url) {
+                    @Override
+                    public void connect() {}
+
+                    @Override
+                    public InputStream getInputStream() {
+                        return new ByteArrayInputStream(content);
+                    }
+                };
+            }
+        };
+        try {
+            return URL.of(new URI(HandlerClassLoader.NAME, null, "/" + path, null), handler);
+        } catch (URISyntaxException | MalformedURLException exception) {
+            throw new IllegalArgumentException("the jar's file '" + path + "' has no valid URL", exception);
+        }
     }
 
     byte @Nullable [] findClassFile(String className) {

@@ -5,6 +5,7 @@ import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.AnnotatedValue;
+import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.MessageRecord;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A Java group in a slot. */
@@ -63,7 +65,7 @@ final class JavaGroup extends LiveGroup {
             case ATTACH ->
                 briefcase = handlers.createBriefcase(
                         context.reader.reset(getParams(getDefinition())).readValue());
-            case REPLACE -> briefcase = instance.codec().decode(getCommitted(), handlers::migrateBriefcase);
+            case REPLACE -> briefcase = decodeCommitted(handlers::migrateBriefcase);
             default -> decodeBriefcase();
         }
         switch (handler) {
@@ -122,8 +124,13 @@ final class JavaGroup extends LiveGroup {
 
     private void decodeBriefcase() {
         if (briefcase == NOT_DECODED) {
-            briefcase = instance.codec().decode(getCommitted(), instance.handlers()::readBriefcase);
+            briefcase = decodeCommitted(instance.handlers()::readBriefcase);
         }
+    }
+
+    /** Code that was attached in format 1 expects the default classes, such as a mutable list for any array. */
+    private Object decodeCommitted(Function<ValueReader, Object> read) {
+        return instance.codec().decode(getCommitted(), getDefinition().constantsTimeMs() == 0, read);
     }
 
     /** Returns the changed keys, null if there is none, or {@code after} if a patch cannot express its key order. */

@@ -99,6 +99,7 @@ public final class JavaRuntime implements LanguageRuntime {
 
     RunMonitor beginRun(Instance instance) {
         runningInstance = instance;
+        Thread.currentThread().setContextClassLoader(instance.loader);
         monitor.beginJavaRun(instance);
         return monitor;
     }
@@ -136,6 +137,8 @@ public final class JavaRuntime implements LanguageRuntime {
         GroupCode code = definition.code();
         byte[] jar = code.content();
         if (code.language() == GroupCode.Language.JAVA_SOURCE) {
+            // The compiler must not find the services of the group that ran last.
+            Thread.currentThread().setContextClassLoader(JavaRuntime.class.getClassLoader());
             jar = SourceCompiler.compileSource(code.className(), new String(code.content(), StandardCharsets.UTF_8));
             jarListener.accept(definition.codeHash(), jar);
         }
@@ -154,6 +157,7 @@ public final class JavaRuntime implements LanguageRuntime {
             Class<?> type = loader.loadClass(className);
             checkClass(subject, type);
             monitor.setTimeoutMs(Math.max(definition.timeoutMs(), context.limits.handlerTimeoutMs()));
+            Thread.currentThread().setContextClassLoader(loader);
             monitor.beginJavaRun(budget::tryCharge);
             Constants statics = loader.getStatics();
             HandlerGroup<Object> handlers =
@@ -176,7 +180,7 @@ public final class JavaRuntime implements LanguageRuntime {
         }
         for (Class<?> declaring = type; declaring != null; declaring = declaring.getSuperclass()) {
             for (Field field : declaring.getDeclaredFields()) {
-                if (!Modifier.isFinal(field.getModifiers()) && !field.isSynthetic()) {
+                if ((field.getModifiers() & (Modifier.FINAL | Modifier.TRANSIENT)) == 0 && !field.isSynthetic()) {
                     throw new IllegalArgumentException(subject + " has the non-final field '" + field.getName()
                             + "'; state belongs in the briefcase");
                 }

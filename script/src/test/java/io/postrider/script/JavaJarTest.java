@@ -1,0 +1,108 @@
+package io.postrider.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.protocol.model.GroupCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A jar with several classes, a library and resources gives the results of plain Java. */
+class JavaJarTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void inheritedAndLibraryConstantsKeepTheirIdentity() throws IOException {
+        GroupDefinition definition = defineJar("", """
+                state.putIfAbsent("stored", List.of(INHERITED, common.Library.findCurve()));
+                List<?> stored = (List<?>) state.get("stored");
+                state.put("identical", List.of(stored.get(0) == INHERITED, stored.get(1) == common.Library.findCurve()));""");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2))).contains("'identical':[true,true]");
+        try (TestGroup source = new TestGroup(definition);
+                TestGroup destination = new TestGroup(definition)) {
+            source.commit(1);
+            destination.replaceBriefcase(source.getCommittedBriefcase());
+            destination.commit(2);
+            assertThat(destination.getBriefcaseJson()).contains("'identical':[true,true]");
+        }
+    }
+
+    @Test
+    void changeOfAnInheritedConstantFailsTheCommit() throws IOException {
+        try (TestGroup group = new TestGroup(defineJar("", "INHERITED.add(1);"))) {
+            assertThat(group.handle(1))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failure -> assertThat(failure.message()).contains("lab.Defaults.INHERITED"));
+        }
+    }
+
+    @Test
+    void servicesAndResourcesAreVisible() throws IOException {
+        try (TestGroup group = new TestGroup(defineJar("", """
+                state.put("ruleCount", ServiceLoader.load(Runnable.class).stream().count());
+                state.put("max", ResourceBundle.getBundle("limits").getString("max"));
+                state.put("hasUrl", Check.class.getResource("/limits.properties") != null);"""))) {
+            group.commit(1);
+            assertThat(group.getBriefcaseJson()).isEqualTo("{'ruleCount':1,'max':'85','hasUrl':true}");
+        }
+    }
+
+    @Test
+    void classesAreInitializedInTheOrderOfTheirUse() throws IOException {
+        try (TestGroup group = new TestGroup(defineJar("""
+                class Sensor { static final double RANGE = Math.abs(2); static final List<Double> LIMITS = List.of(Alarm.LIMIT); }
+                class Alarm { static final double LIMIT = Sensor.RANGE * 0.75; }
+                class Unit { static { Defaults.INHERITED.add(1); } static void load() {} }""", "Unit.load(); state.put(\"limits\", Sensor.LIMITS);"))) {
+            group.commit(1);
+            assertThat(group.getBriefcaseJson()).isEqualTo("{'limits':[1.5]}");
+        }
+    }
+
+    private GroupDefinition defineJar(String otherClasses, String statements) throws IOException {
+        Path handler = Files.writeString(directory.resolve("Check.java"), """
+                package lab;
+                import io.postrider.protocol.handler.*; import java.util.*;
+                interface Defaults { List<Object> INHERITED = new ArrayList<>(); }
+                %s
+                public class Check implements HandlerGroup<Map<String, Object>>, Defaults {
+                    public Map<String, Object> createBriefcase(Object params) { return new HashMap<>(); }
+                    public void onMessage(HandlerMessage message, HandlerContext<Map<String, Object>> context) {
+                        Map<String, Object> state = context.getBriefcase();
+                        %s
+                    }
+                }""".formatted(otherClasses, statements));
+        Path library = Files.writeString(directory.resolve("Library.java"), """
+                package common;
+                import java.util.*;
+                public class Library implements Runnable {
+                    private static final ThreadLocal<String> BUFFER = new ThreadLocal<>();
+                    private static final Map<String, List<Long>> CURVES = Map.of("default", List.of(1L, 2L));
+                    public static List<Long> findCurve() { return CURVES.get("default"); }
+                    public void run() {}
+                }""");
+        Path content = directory.resolve("content");
+        Files.writeString(
+                Files.createDirectories(content.resolve("META-INF/services")).resolve("java.lang.Runnable"),
+                "common.Library");
+        Files.writeString(content.resolve("limits.properties"), "max=85");
+        Path jar = directory.resolve("check.jar");
+        runTool("javac", "-proc:none", "-d", content.toString(), handler.toString(), library.toString());
+        runTool("jar", "cf", jar.toString(), "-C", content.toString(), ".");
+        return Fixtures.defineGroup(
+                new GroupCode(GroupCode.Language.JAVA_JAR, Files.readAllBytes(jar), "lab.Check", -1), Map.of(), 60_000);
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+}
