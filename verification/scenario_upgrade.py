@@ -37,7 +37,7 @@ EXPECTED_STATE = {
 
 @unittest.skipUnless(PREVIOUS_HOME, "set POSTRIDER_PREVIOUS_HOME to an installation of the previous release")
 class UpgradeScenario(ClusterTestCase):
-    expected_errors = ("this release reads only version 1",)
+    expected_errors = ("this release reads only version 1", "this release reads only versions 1 to 2")
 
     def start_phase(self, executable, *arguments):
         script = Path(__file__).with_name("upgrade.js")
@@ -73,7 +73,8 @@ class UpgradeScenario(ClusterTestCase):
         self.create_cluster(4, ["--allow-java-handlers"])
         self.assertEqual(self.cluster.start_nodes(PREVIOUS_POSTRIDER).wait(), 0)
         self.run_phase(PREVIOUS_POSTRIDER, "createApplication")
-        self.run_phase(PREVIOUS_POSTRIDER, "createIdleState")
+        release = subprocess.check_output([PREVIOUS_POSTRIDER, "--version"], text=True).split()[-1]
+        self.run_phase(PREVIOUS_POSTRIDER, "createIdleState", release)
         channel = self.post_json("/v1/channels", {"sender": "device", "mailbox": "http"})["channel"]
         self.post_json("/v1/messages", {"channel": channel, "firstSequence": 1, "bodies": ["before"]})
         acknowledged_sequence = self.kill_under_load()

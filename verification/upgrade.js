@@ -1,4 +1,4 @@
-// Usage: postrider run upgrade.js PHASE [FINAL_SEQUENCE]. The clients of scenario_upgrade.py.
+// Usage: postrider run upgrade.js PHASE [RELEASE | FINAL_SEQUENCE]. The clients of scenario_upgrade.py.
 import { serializeValue } from './values.js';
 
 const listNames = (prefix, length) => Array.from({ length }, (_, index) => `${prefix}/${index}`);
@@ -93,9 +93,11 @@ function createIdleState() {
   }
   subscription.acknowledge(subscription.poll()[0].offset);
   sendMessage('values', VALUE);
-  const source = '{ loadedAtMs: Date.now(), onMessage({ body }, ctx) { ctx.briefcase.events = [body, this.loadedAtMs]; } }';
+  // Only 0.4.0 accepts a constant that reads the clock.
+  const loadTime = args[1] === '0.4.0' ? 'Date.now()' : Date.now();
+  const source = `{ loadedAtMs: ${loadTime}, onMessage({ body }, ctx) { ctx.briefcase.events = [body, this.loadedAtMs]; } }`;
   createMailbox('initializer', { groups: defineGroup('recorder', source) });
-  createMailbox('timed', { controller: '{ loadedAtMs: Date.now(), allowMove() { return this.loadedAtMs > 0; } }' });
+  createMailbox('timed', { controller: `{ loadedAtMs: ${loadTime}, allowMove() { return this.loadedAtMs > 0; } }` });
   waitUntilHandled('*', { onSuspended: 'report' });
 }
 
