@@ -182,6 +182,8 @@ def check_http(history):
             "SEQUENCE_GAP",
         ]:
             yield f"wrong responses after sequence {3 * index}: {call}"
+        if call.get("conflictResult", "SEQUENCE_CONFLICT") != "SEQUENCE_CONFLICT":
+            yield f"another body under sequence {3 * index + 3} was not refused: {call}"
     for call in history.calls["repeatIdleRequest"]:
         history.coverage["expired channels"] += call["result"] == "SENDER_EXPIRED"
         overdue_minutes = (call["endMs"] - call["idleSinceMs"]) / 60_000 - history.settings["limits"][

@@ -121,11 +121,11 @@ def probe_http(_, settings):
             opened["lastSequence"],
             send_bodies(previous, base + 1, "fenced"),
             send_bodies(opened, base + 1, base + 1, base + 2),
-            send_bodies(opened, base + 2, "different", base + 3),
             send_bodies(opened, base + 2, base + 2, base + 3),
             send_bodies(opened, base + 5, "skipped"),
         ]
-        print_record("probeHttp", startMs=start_ms, result=responses)
+        conflict_result = send_bodies(opened, base + 3, "different", "refused")
+        print_record("probeHttp", startMs=start_ms, result=responses, conflictResult=conflict_result)
         previous = opened
         time.sleep(0.2)
     retry_call("repeatIdleRequest", lambda: send_bodies(idle, 1, "idle"), idleSinceMs=idle_since_ms)
