@@ -29,5 +29,13 @@ public sealed interface CatalogCommand {
     @Tag(4)
     record CompareState(@Nullable StateDigest previousDigest) implements CatalogCommand {}
 
+    /**
+     * The first command of each leader.
+     *
+     * @param shardIdGap a random number of shard ids, which are skipped if {@code recoveryCount} is new
+     */
+    @Tag(5)
+    record RaiseVersion(long minVersion, int recoveryCount, int shardIdGap) implements CatalogCommand {}
+
     record Delivery(long nodeId, long assignmentVersion) {}
 }

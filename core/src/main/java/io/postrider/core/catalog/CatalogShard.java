@@ -20,6 +20,7 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.protocol.topology.Topology;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogShard implements ShardService {
     private static final int MAX_QUEUED_UPDATES = 65_536;
     private static final long MAX_CONTROLLER_CHARACTERS = 16 << 20;
+    private static final int MAX_SHARD_ID_GAP = 1 << 20;
     private static final int MIN_LEASE_MS = 1000;
 
     /** Lengthens leases in a large cluster, so that the catalog renews at most 400 a second. */
@@ -127,6 +129,7 @@ public final class CatalogShard implements ShardService {
                         "the membership of shard " + report.membership().shardId() + " has no voter"));
             case ClusterRequest.ReportMembership _,
                     ClusterRequest.RecreateShard _,
+                    ClusterRequest.RestoreShard _,
                     ClusterRequest.RestoreRevocations _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
         }
@@ -325,6 +328,14 @@ public final class CatalogShard implements ShardService {
 
     @Override
     public void onLeadershipAcquired(long term) {
+        proposeCommand(
+                new CatalogCommand.RaiseVersion(
+                        CounterFloors.computeFloor(context.loop().getWallClockMs()),
+                        getLog().getRecoveryCount(),
+                        getLog().hasAcceptedDataLoss()
+                                ? context.loop().getRandom().nextInt(MAX_SHARD_ID_GAP / 8, MAX_SHARD_ID_GAP)
+                                : 0),
+                null);
         publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
         publisher.start();
         applyRebalancing(state.getRebalancing().policy());

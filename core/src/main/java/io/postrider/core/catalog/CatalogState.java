@@ -53,6 +53,7 @@ final class CatalogState {
     private long controllerVersion;
     private RebalancingPart rebalancing = new RebalancingPart(null, 0);
     private int nextShardId = ShardIds.FIRST_DATA_SHARD;
+    private int recoveryCount;
 
     sealed interface Part
             permits Header, RebalancingPart, ControllerPart, TokenPart, Revocations, NodeRecord, ShardRecord {}
@@ -64,7 +65,8 @@ final class CatalogState {
             long version,
             long topologyVersion,
             int nextShardId,
-            List<Integer> abandonedShardIds)
+            List<Integer> abandonedShardIds,
+            int recoveryCount)
             implements Part {}
 
     @Tag(2)
@@ -89,6 +91,22 @@ final class CatalogState {
         term = entryTerm;
     }
 
+    /** After a forced recovery every entry gets a new version, so that it replaces what caches hold of the lost history. */
+    void raiseVersion(CatalogCommand.RaiseVersion command) {
+        version = Math.max(version, command.minVersion());
+        if (command.recoveryCount() <= recoveryCount) {
+            return;
+        }
+        recoveryCount = command.recoveryCount();
+        nextShardId += command.shardIdGap();
+        topologyVersion = nodes.isEmpty() ? 0 : version;
+        nodes.replaceAll(
+                (_, node) -> new NodeRecord(node.entry(), version, node.assignmentVersion(), node.isDelivered()));
+        shards.replaceAll(
+                (shardId, shard) -> new ShardRecord(shardId, shard.members(), shard.goal(), version, version));
+        invalidateAllAssignments();
+    }
+
     void finishCommand() {
         if (topologyVersion != version) {
             return;
@@ -111,6 +129,10 @@ final class CatalogState {
 
     void setFailureDomain(FailureDomain domain) {
         failureDomain = domain;
+    }
+
+    boolean hasAcceptedDataLoss() {
+        return recoveryCount > 0;
     }
 
     long getTopologyVersion() {
@@ -305,7 +327,14 @@ final class CatalogState {
     }
 
     private Header createHeader() {
-        return new Header(failureDomain, term, version, topologyVersion, nextShardId, List.copyOf(abandonedShardIds));
+        return new Header(
+                failureDomain,
+                term,
+                version,
+                topologyVersion,
+                nextShardId,
+                List.copyOf(abandonedShardIds),
+                recoveryCount);
     }
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
@@ -342,6 +371,7 @@ final class CatalogState {
                     version = header.version();
                     topologyVersion = header.topologyVersion();
                     nextShardId = header.nextShardId();
+                    recoveryCount = header.recoveryCount();
                     abandonedShardIds.addAll(header.abandonedShardIds());
                 }
             }

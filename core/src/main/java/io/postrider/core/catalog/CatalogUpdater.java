@@ -1,6 +1,7 @@
 package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -36,6 +37,7 @@ final class CatalogUpdater {
             case CatalogCommand.Initialize initialization -> updater.initializeCatalog(initialization);
             case CatalogCommand.ApplyRequests batch -> batch.requests().forEach(updater::applyRequest);
             case CatalogCommand.CompareState _ -> {}
+            case CatalogCommand.RaiseVersion raise -> state.raiseVersion(raise);
             case CatalogCommand.ConfirmDeliveries confirmation ->
                 confirmation
                         .deliveries()
@@ -95,6 +97,7 @@ final class CatalogUpdater {
             case ClusterRequest.ReportMembership report -> updateMembership(report.membership());
             case ClusterRequest.RecreateShard recreation ->
                 needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
+            case ClusterRequest.RestoreShard restore -> restoreShard(restore);
             case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.RestoreRevocations restore -> state.revokeTokens(restore.tokenIds());
@@ -173,6 +176,32 @@ final class CatalogUpdater {
         }
         state.putShard(shard.shardId(), members, shard.goal());
         shard.members().listIds().forEach(allocator::retireIfDrained);
+    }
+
+    /** A node that is added here joins by itself once it gets an assignment without its process. */
+    private void restoreShard(ClusterRequest.RestoreShard request) {
+        Membership membership = request.membership();
+        int shardId = membership.shardId();
+        if (!state.hasAcceptedDataLoss()
+                || state.findShard(shardId) != null
+                || state.isAbandoned(shardId)
+                || membership.voters().isEmpty()
+                || !ShardIds.isDataShard(shardId)) {
+            return;
+        }
+        for (NodeInfo node : membership.listMembers()) {
+            if (state.findNode(node.id()) == null) {
+                state.putNode(new NodeEntry(node, NodeState.ACTIVE, new ProcessInfo(0, "", "")));
+            }
+        }
+        List<Long> voterIds = NodeInfo.listIds(membership.voters());
+        long ownerId = state.findNode(request.ownerId()) == null ? voterIds.getFirst() : request.ownerId();
+        state.putShard(
+                shardId,
+                ShardRecord.Members.createInitial(voterIds),
+                new ShardRecord.Goal(ownerId, voterIds, List.of()));
+        updateMembership(membership);
+        needsPlacement = true;
     }
 
     private void drainNodes(List<Long> nodeIds) {

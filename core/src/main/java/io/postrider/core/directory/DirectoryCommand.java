@@ -64,6 +64,18 @@ public sealed interface DirectoryCommand {
     @Tag(6)
     record CompareState(String afterName, @Nullable StateDigest previousDigest) implements DirectoryCommand {}
 
+    /** The first command of each leader. */
+    @Tag(7)
+    record RaiseCounter(long minCounter) implements DirectoryCommand {}
+
+    /** Replaces the names whose mailboxes a forced recovery has lost. */
+    @Tag(8)
+    record RecordLostNames(List<NamedLocation> entries) implements DirectoryCommand {}
+
+    /** Ends the suspension after the forced recovery with the number {@code recoveryCount}. */
+    @Tag(9)
+    record FinishRecovery(long recoveryCount) implements DirectoryCommand {}
+
     @Tag(60)
     record ChangeCodes(CodeTable.Change change) implements DirectoryCommand {}
 }

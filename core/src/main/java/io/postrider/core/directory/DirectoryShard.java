@@ -21,12 +21,15 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.TopologySource;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +43,11 @@ public final class DirectoryShard implements ShardService {
     private static final int MAX_LOSS_QUERIES = 4096;
 
     private final ShardContext context;
+    private final TopologySource topology;
     private final CreationAdmission admission;
 
     private final Map<String, Cancellable> lossQueries = new LinkedHashMap<>();
+    private final Set<String> namesDeletedInSuspension = new HashSet<>();
     private DirectoryState state;
     private @Nullable ReplicatedLog log;
 
@@ -50,6 +55,7 @@ public final class DirectoryShard implements ShardService {
     private @Nullable CreationServer creations;
 
     private @Nullable NameRestorer restorer;
+    private @Nullable LostNameScan lostNameScan;
     private @Nullable CodeServer codes;
     private int generationWaiterCount;
     private Cancellable digestTimer = Cancellable.NONE;
@@ -57,6 +63,7 @@ public final class DirectoryShard implements ShardService {
 
     public DirectoryShard(ShardContext context, TopologySource topology) {
         this.context = context;
+        this.topology = topology;
         admission = new CreationAdmission(context, topology);
         state = new DirectoryState(context.shardId());
     }
@@ -81,7 +88,12 @@ public final class DirectoryShard implements ShardService {
             responder.accept(refusal);
             return;
         }
+        if (isSuspended() && dependsOnLostEntries(directoryRequest)) {
+            responder.accept(new Response.NotLeader(0, null));
+            return;
+        }
         switch (directoryRequest) {
+            case DirectoryRequest.ResumeDirectory _ -> finishRecovery(() -> responder.accept(Response.DONE));
             case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names(), responder);
             case DirectoryRequest.ListNames list ->
                 getLog().confirmLeadership(() ->
@@ -96,16 +108,47 @@ public final class DirectoryShard implements ShardService {
                 releaseIfLost(release.name());
                 responder.accept(Response.DONE);
             }
+            case DirectoryRequest.FindLostNames _ ->
+                Objects.requireNonNull(lostNameScan).scanNames(responder);
+            case DirectoryRequest.SkipMailboxIds skip ->
+                proposeCommand(
+                        new DirectoryCommand.RaiseCounter(
+                                skip.lastMailboxId() / ShardIds.DIRECTORY_COUNT + DirectoryState.COUNTER_GAP),
+                        () -> responder.accept(Response.DONE));
             case DirectoryRequest.ReconcileLocations reconcile -> reconcileLocations(reconcile.entries(), responder);
             case DirectoryRequest.RestoreNames restore ->
                 getLog().confirmLeadership(() -> restoreNames(restore.entries(), responder));
             case DirectoryRequest.UpdateLocations update -> {
                 Objects.requireNonNull(restorer).withdrawCandidates(update.deleted());
+                if (isSuspended()) {
+                    update.deleted().forEach(entry -> namesDeletedInSuspension.add(entry.name()));
+                }
                 proposeCommand(
                         new DirectoryCommand.ChangeLocations(update.moved(), update.deleted(), update.tombstones()),
                         () -> responder.accept(Response.DONE));
             }
         }
+    }
+
+    /** Until the data shards have reclaimed their names, a recovered directory would deny them or give them to new mailboxes. */
+    private boolean isSuspended() {
+        Long finishedCount = state.getFinishedRecoveryCount();
+        return finishedCount != null && finishedCount < getLog().getRecoveryCount();
+    }
+
+    private boolean dependsOnLostEntries(DirectoryRequest request) {
+        return switch (request) {
+            case DirectoryRequest.LookUp lookUp ->
+                lookUp.names().stream()
+                        .anyMatch(name ->
+                                state.getNames().getLocation(name) == null && !namesDeletedInSuspension.contains(name));
+            case DirectoryRequest.Create _, DirectoryRequest.ListNames _, DirectoryRequest.AllocateGeneration _ -> true;
+            default -> false;
+        };
+    }
+
+    private void finishRecovery(Runnable onApplied) {
+        proposeCommand(new DirectoryCommand.FinishRecovery(getLog().getRecoveryCount()), onApplied);
     }
 
     private void lookUpNames(List<String> names, Consumer<Response> responder) {
@@ -121,7 +164,7 @@ public final class DirectoryShard implements ShardService {
     private NameResult lookUpName(String name) {
         MailboxLocation location = state.getNames().getLocation(name);
         if (location != null) {
-            return new NameResult(location, null);
+            return new NameResult(location, null, false, state.isLost(name));
         }
         return new NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"));
     }
@@ -163,7 +206,7 @@ public final class DirectoryShard implements ShardService {
         Request query = new DataRequest.QueryMailbox(location.mailboxId());
         lossQueries.put(name, context.cluster().callShard(location.shardId(), query, response -> {
             lossQueries.remove(name);
-            if (response instanceof DataResponse.MailboxPresence(DataResponse.Presence presence)
+            if (response instanceof DataResponse.MailboxPresence(DataResponse.Presence presence, boolean _)
                     && presence == DataResponse.Presence.ABSENT) {
                 getLog().confirmLeadership(() -> removeIfUnchanged(new DirectoryRequest.NamedLocation(name, location)));
             }
@@ -250,6 +293,14 @@ public final class DirectoryShard implements ShardService {
     @Override
     public void onLeadershipAcquired(long term) {
         generationWaiterCount = 0;
+        proposeCommand(
+                new DirectoryCommand.RaiseCounter(
+                        CounterFloors.computeFloor(context.loop().getWallClockMs())),
+                () -> {});
+        if (state.getFinishedRecoveryCount() == null) {
+            finishRecovery(() -> {});
+        }
+        lostNameScan = new LostNameScan(context.cluster(), topology, state, this::proposeCommand);
         codes = new CodeServer(
                 context,
                 getLog(),
@@ -269,13 +320,28 @@ public final class DirectoryShard implements ShardService {
     public void onLeadershipLost() {
         lossQueries.values().forEach(Cancellable::cancel);
         lossQueries.clear();
+        namesDeletedInSuspension.clear();
         digestTimer.cancel();
         Objects.requireNonNull(creations).stop();
         creations = null;
         Objects.requireNonNull(restorer).stop();
         restorer = null;
+        Objects.requireNonNull(lostNameScan).stop();
+        lostNameScan = null;
         Objects.requireNonNull(codes).stop();
         codes = null;
+    }
+
+    @Override
+    public List<String> listProblems() {
+        if (isSuspended()) {
+            return List.of(ShardService.describeSuspension(context.shardId()));
+        }
+        List<String> names = state.listLostNames();
+        return names.isEmpty()
+                ? List.of()
+                : List.of("a forced recovery has lost the mailboxes of " + names.size() + " names in directory shard "
+                        + context.shardId() + ", such as '" + names.getFirst() + "': delete them with force");
     }
 
     @Override

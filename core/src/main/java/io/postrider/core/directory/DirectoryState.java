@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryState {
     static final long INITIAL_EPOCH = 1;
 
-    /** Skipped in each new term, so that ids stay unique after an operator accepted the loss of the end of the log. */
-    private static final long COUNTER_GAP = 1 << 20;
+    /** Skipped in each new term. {@code RaiseCounter} usually skips more. */
+    static final long COUNTER_GAP = 1 << 20;
 
     private static final Codec<Part> PART_CODEC = Codec.ofStored(Part.class);
 
@@ -44,13 +44,23 @@ final class DirectoryState {
     private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
     private final CreationLog creations = new CreationLog();
     private final CodeTable codes = new CodeTable();
+    /** An entry applies while the name has that location. */
+    private final Map<String, MailboxLocation> lostLocations = new TreeMap<>();
+
     private long term;
     private long counter;
+
+    /** Null before format 3. */
+    private @Nullable Long finishedRecoveryCount;
 
     sealed interface Part {}
 
     @Tag(1)
-    record Header(long term, long counter, List<Long> recentTokens) implements Part {}
+    record Header(
+            long term,
+            long counter,
+            List<Long> recentTokens,
+            @Nullable Long finishedRecoveryCount) implements Part {}
 
     @Tag(2)
     record Unconfirmed(int shardId, Installation installation) implements Part {}
@@ -63,6 +73,9 @@ final class DirectoryState {
 
     @Tag(5)
     record DeletedName(DirectoryRequest.Tombstone tombstone) implements Part {}
+
+    @Tag(6)
+    record LostName(NamedLocation entry) implements Part {}
 
     @Tag(90)
     record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
@@ -89,6 +102,20 @@ final class DirectoryState {
     /** Returns the result of an {@code IncrementGeneration} command that has just been applied. */
     long getGeneration() {
         return counter;
+    }
+
+    @Nullable
+    Long getFinishedRecoveryCount() {
+        return finishedRecoveryCount;
+    }
+
+    boolean isLost(String name) {
+        MailboxLocation location = lostLocations.get(name);
+        return location != null && location.equals(names.getLocation(name));
+    }
+
+    List<String> listLostNames() {
+        return lostLocations.keySet().stream().filter(this::isLost).toList();
     }
 
     Set<Integer> listUnconfirmedShards() {
@@ -120,6 +147,12 @@ final class DirectoryState {
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
             case DirectoryCommand.IncrementGeneration _ -> counter++;
             case DirectoryCommand.CompareState _ -> {}
+            case DirectoryCommand.FinishRecovery finish -> finishedRecoveryCount = finish.recoveryCount();
+            case DirectoryCommand.RaiseCounter raise -> counter = Math.max(counter, raise.minCounter());
+            case DirectoryCommand.RecordLostNames lost -> {
+                lostLocations.clear();
+                lost.entries().forEach(entry -> lostLocations.put(entry.name(), entry.location()));
+            }
             case DirectoryCommand.AddNames addition ->
                 addition.entries().forEach(entry -> names.addName(entry.name(), entry.location()));
             case DirectoryCommand.ChangeLocations change -> {
@@ -222,7 +255,7 @@ final class DirectoryState {
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
         ArrayDeque<Part> head = new ArrayDeque<>();
         head.add(new Header(
-                term, counter, new LongArrayList(creations.getOutcomes().keySet())));
+                term, counter, new LongArrayList(creations.getOutcomes().keySet()), finishedRecoveryCount));
         creations.getOutcomes().forEach((token, omissions) -> {
             if (!omissions.isEmpty()) {
                 head.add(new Outcome(token, omissions));
@@ -234,6 +267,7 @@ final class DirectoryState {
                 installation -> head.add(new Unconfirmed(dataShardId, referencer.mapInstallation(installation)))));
         tombstones.evicted.listEntries().forEach(summary -> head.add(new EvictedNames(summary)));
         tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
+        lostLocations.forEach((name, location) -> head.add(new LostName(new NamedLocation(name, location))));
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
             @Override
@@ -258,10 +292,12 @@ final class DirectoryState {
                     names.addName(name.entry().name(), name.entry().location());
                 case Unconfirmed unconfirmed ->
                     addUnconfirmed(unconfirmed.shardId(), resolver.mapInstallation(unconfirmed.installation()));
+                case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
                 case Code code -> codes.addCode(code.code());
                 case Header header -> {
                     term = header.term();
                     counter = header.counter();
+                    finishedRecoveryCount = header.finishedRecoveryCount();
                     header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
                 }
                 case EvictedNames evicted -> tombstones.evicted.addTombstone(evicted.summary());

@@ -40,8 +40,13 @@ public interface ReplicatedLog {
         return getRecoveryCount() > 0;
     }
 
-    /** Returns the number of forced recoveries of this shard. */
+    /** Returns the number of this shard's latest forced recovery, or 0. The numbers increase, with gaps. */
     default int getRecoveryCount() {
+        return 0;
+    }
+
+    /** Returns the wall clock time at which this replica first started on a copied directory, or 0. */
+    default long getCopyTimeMs() {
         return 0;
     }
 

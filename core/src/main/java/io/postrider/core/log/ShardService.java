@@ -3,6 +3,7 @@ package io.postrider.core.log;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One replica of the catalog, a directory shard or a data shard. */
@@ -28,6 +29,16 @@ public interface ShardService extends StateMachine {
 
     /** Tells the leader that it will transfer its leadership in {@link #HANDOVER_MS}. */
     default void prepareHandover() {}
+
+    /** Describes what a forced recovery has left to the operator. */
+    default List<String> listProblems() {
+        return List.of();
+    }
+
+    static String describeSuspension(int shardId) {
+        return "shard " + shardId
+                + " is suspended after a forced recovery: repeat 'postrider recover --accept-data-loss' if that has ended";
+    }
 
     /** Releases all resources. The replica is not the leader. */
     void close();

@@ -261,7 +261,7 @@ public final class Mailbox extends MailboxLeaderFields {
 
     public Outbox getOrCreateOutbox() {
         if (outbox == null) {
-            outbox = new Outbox(this, new Outbox.Counters(0, 0, 0, 0, 0));
+            outbox = new Outbox(this, new Outbox.Counters(0, 0, 0, 0, 0, null));
         }
         return outbox;
     }

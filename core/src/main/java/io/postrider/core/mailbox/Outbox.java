@@ -21,6 +21,7 @@ public final class Outbox {
     public static final long FIRST_ROUTE_ID = 1;
     static final int PREFETCH_DEPTH = 6;
     static final int ROUTE_PREFETCH_DEPTH = 4;
+    private static final long REQUESTS_PER_RECOVERY = 1 << 28;
 
     final NavigableMap<String, Route> routes = new TreeMap<>();
 
@@ -36,6 +37,7 @@ public final class Outbox {
     private long sendCount;
     private long completedSendCount;
     private long completedControlCount;
+    private @Nullable RequestOffsets requestOffsets;
     private @Nullable Route lastUsedRoute;
 
     /** Exists from the first query until the outbox is empty, so that ordinary sends do not pay for it. Not replicated. */
@@ -52,7 +54,15 @@ public final class Outbox {
             long sendCount,
             long completedSendCount,
             long completedControlCount,
-            long controlTargetId) {}
+            long controlTargetId,
+            @Nullable RequestOffsets requestOffsets) {}
+
+    /**
+     * Separates the request ids of control effects from those of a history that a forced recovery has lost.
+     *
+     * @param lastKnownSequence the last effect that both histories have, which keeps {@code previousOffset}
+     */
+    public record RequestOffsets(long lastKnownSequence, long previousOffset, long offset) {}
 
     Outbox(Mailbox mailbox, Counters counters) {
         this.mailbox = mailbox;
@@ -62,10 +72,12 @@ public final class Outbox {
         completedSendCount = counters.completedSendCount();
         completedControlCount = counters.completedControlCount();
         controlTargetId = counters.controlTargetId();
+        requestOffsets = counters.requestOffsets();
     }
 
     Counters getCounters() {
-        return new Counters(routeCount, sendCount, completedSendCount, completedControlCount, controlTargetId);
+        return new Counters(
+                routeCount, sendCount, completedSendCount, completedControlCount, controlTargetId, requestOffsets);
     }
 
     Collection<OutboxEntry> getControls() {
@@ -110,7 +122,7 @@ public final class Outbox {
     public Route getOrCreateRoute(String destination) {
         Route route = findRoute(destination);
         if (route == null) {
-            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0));
+            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0, 0));
             routes.put(destination, route);
         }
         return route;
@@ -191,9 +203,14 @@ public final class Outbox {
 
     /** Returns null if the first control effect is released, because a leader may then have used its request id. */
     public @Nullable OutboxEntry findPromotableControl() {
-        return controls.size() < 2 || findReleasedControl() != null
+        OutboxEntry control = controls.size() < 2 || findReleasedControl() != null
                 ? null
                 : getOrBuildOrder().findIndependentControl();
+        // A new effect must not take the request id of one that preceded a forced recovery.
+        long knownCount = requestOffsets == null ? 0 : requestOffsets.lastKnownSequence() - completedControlCount;
+        return knownCount <= 0 || controls.stream().limit(knownCount).anyMatch(known -> known == control)
+                ? control
+                : null;
     }
 
     public void promoteControl() {
@@ -207,6 +224,31 @@ public final class Outbox {
     /** Returns the request sequence number of the first control effect. */
     public long getControlSequence() {
         return completedControlCount + 1;
+    }
+
+    /** Returns what the request id of the control effect with {@code sequence} adds to that. */
+    public long getRequestOffset(long sequence) {
+        if (requestOffsets == null) {
+            return 0;
+        }
+        return sequence <= requestOffsets.lastKnownSequence()
+                ? requestOffsets.previousOffset()
+                : requestOffsets.offset();
+    }
+
+    /** The queued effects keep their identities, because the lost history may have delivered them. */
+    public void recordRecovery(int recoveryCount) {
+        for (Route route : routes.values()) {
+            if (route.firstUncertainSequence == 0) {
+                route.firstUncertainSequence = route.deliveredSequence + route.entries.size() + 1;
+            }
+        }
+        requestOffsets = new RequestOffsets(
+                completedControlCount + controls.size(),
+                getRequestOffset(getControlSequence()),
+                Math.max(
+                        getRequestOffset(Long.MAX_VALUE) + REQUESTS_PER_RECOVERY,
+                        recoveryCount * REQUESTS_PER_RECOVERY));
     }
 
     public OutboxEntry completeControl() {

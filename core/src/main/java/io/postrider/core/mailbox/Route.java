@@ -19,6 +19,10 @@ public final class Route {
     public long deliveredSequence;
 
     public int idleMinutes;
+
+    /** If not 0, a history that a forced recovery has lost may have used the sequences from this one for other sends. */
+    public long firstUncertainSequence;
+
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
@@ -27,7 +31,13 @@ public final class Route {
 
     /** The stored form, without the entries. */
     public record Image(
-            String destination, long id, long destinationId, int channelId, long deliveredSequence, int idleMinutes) {}
+            String destination,
+            long id,
+            long destinationId,
+            int channelId,
+            long deliveredSequence,
+            int idleMinutes,
+            long firstUncertainSequence) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -36,6 +46,7 @@ public final class Route {
         channelId = image.channelId();
         deliveredSequence = image.deliveredSequence();
         idleMinutes = image.idleMinutes();
+        firstUncertainSequence = image.firstUncertainSequence();
     }
 
     public void addSilence(Silence silence) {
@@ -67,6 +78,7 @@ public final class Route {
     }
 
     Image toImage() {
-        return new Image(destination, id, destinationId, channelId, deliveredSequence, idleMinutes);
+        return new Image(
+                destination, id, destinationId, channelId, deliveredSequence, idleMinutes, firstUncertainSequence);
     }
 }

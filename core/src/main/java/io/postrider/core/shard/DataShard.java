@@ -5,8 +5,10 @@ import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.shard.cleanup.RecoveryServer;
 import io.postrider.core.shard.term.EntryBuffer;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.term.ShardCounters;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.CommandApplier;
@@ -34,6 +36,9 @@ public final class DataShard implements ShardService {
     /** Allows for a difference in the rates of two monotonic clocks. */
     private static final long MAX_NANOS_PER_LEADER_MS = 1_001_000;
 
+    /** A forced recovery takes at least this long. */
+    private static final long MIN_RECOVERY_OUTAGE_MS = 12_000;
+
     final ShardCounters counters = new ShardCounters();
     ShardState state;
 
@@ -42,7 +47,11 @@ public final class DataShard implements ShardService {
     private CommandApplier applier;
     private @Nullable ReplicatedLog log;
     private @Nullable Leadership leadership;
+    private @Nullable RecoveryServer recovery;
+
+    /** Null also while the shard is suspended after a forced recovery. */
     private @Nullable ShardLeader leader;
+
     private long checkpointIndex;
     private long lastEntryTerm;
 
@@ -82,6 +91,14 @@ public final class DataShard implements ShardService {
         }
         if (leader != null) {
             leader.onEntryApplied();
+        } else if (recovery != null
+                && !recovery.isSuspended()
+                && Objects.requireNonNull(log).getPendingBytes() == 0) {
+            // The watermark of the timers must start again, because no sender could deliver during the suspension.
+            onLeadershipLost();
+            onLeadershipAcquired(term);
+            ShardClock clock = Objects.requireNonNull(leadership).clock;
+            clock.recordDelay(clock.getNowMs() - MIN_RECOVERY_OUTAGE_MS);
         }
         if (proposal.entry().isCheckpoint()) {
             checkpointIndex = index;
@@ -101,6 +118,11 @@ public final class DataShard implements ShardService {
     public void onLeadershipAcquired(long term) {
         long idleMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - lastEntryNs);
         leadership = new Leadership(context, state, Objects.requireNonNull(log), term, counters, idleMs);
+        recovery = new RecoveryServer(leadership);
+        if (recovery.isSuspended()) {
+            recovery.recordLostHistory();
+            return;
+        }
         leader = new ShardLeader(leadership, !hasLed);
         state.listener = leader;
         hasLed = true;
@@ -110,7 +132,10 @@ public final class DataShard implements ShardService {
     public void onLeadershipLost() {
         if (leader != null) {
             leader.close();
+        } else if (leadership != null) {
+            leadership.endTerm();
         }
+        recovery = null;
         leader = null;
         leadership = null;
         state.listener = ShardListener.NONE;
@@ -118,6 +143,13 @@ public final class DataShard implements ShardService {
 
     @Override
     public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
+        if (Objects.requireNonNull(recovery).tryServeRequest(request, principal.role(), responder)) {
+            return;
+        }
+        if (leader == null) {
+            responder.accept(new Response.NotLeader(0, null));
+            return;
+        }
         if (request instanceof DataRequest.Append append) {
             counters.stages.addSample(
                     principal.role() == Role.NODE ? Stage.OUTBOX_BATCHING : Stage.SENDER_BATCHING,
@@ -126,7 +158,7 @@ public final class DataShard implements ShardService {
         Request resolved =
                 Objects.requireNonNull(leadership).codes.resolveRequest(request, principal.role(), responder);
         if (resolved instanceof DataRequest dataRequest) {
-            Objects.requireNonNull(leader).onRequest(dataRequest, principal, responder);
+            leader.onRequest(dataRequest, principal, responder);
         } else if (resolved != null) {
             responder.accept(Refusals.createWrongShardFailure(request, context.shardId()));
         }
@@ -135,6 +167,11 @@ public final class DataShard implements ShardService {
     @Override
     public void prepareLeadership(Runnable onReady) {
         LeaderWarmUp.start(context, engine, state, onReady);
+    }
+
+    @Override
+    public List<String> listProblems() {
+        return Objects.requireNonNull(recovery).listProblems();
     }
 
     @Override

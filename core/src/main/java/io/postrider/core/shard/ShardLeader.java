@@ -5,7 +5,6 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.shard.append.AppendServer;
 import io.postrider.core.shard.cleanup.CleanupDriver;
-import io.postrider.core.shard.cleanup.Reconciler;
 import io.postrider.core.shard.cleanup.SweepDriver;
 import io.postrider.core.shard.move.ArrivalServer;
 import io.postrider.core.shard.move.MoveDriver;
@@ -51,9 +50,6 @@ final class ShardLeader implements ShardListener {
     private final AppendServer appends;
     private final OperationServer operations;
     private final ShardReporter reporter;
-    private final Reconciler reclaimer;
-    private final Reconciler announcer;
-    private final Reconciler resolver;
 
     /** Null once {@code TakeOwnership} has applied. */
     private @Nullable List<Runnable> earlyOperations = new ArrayList<>();
@@ -65,9 +61,7 @@ final class ShardLeader implements ShardListener {
                 new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted),
                 0,
                 _ -> leadership.execute(this::onOwnershipTaken));
-        if (leadership.log.getRecoveryCount() > leadership.state.recoveryCount) {
-            leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount()));
-        }
+
         outboxes = new OutboxDriver(leadership);
         timers = new TimerDriver(leadership);
         scheduler = new HandlerScheduler(leadership, outboxes, timers);
@@ -82,9 +76,7 @@ final class ShardLeader implements ShardListener {
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations =
                 new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, appends.pauses));
-        reclaimer = new Reconciler(leadership, Reconciler.Round.RECLAIM_NAMES);
-        announcer = new Reconciler(leadership, Reconciler.Round.ANNOUNCE_LOCATIONS);
-        resolver = new Reconciler(leadership, Reconciler.Round.RESOLVE_CONFLICTS);
+
         ShardState state = leadership.state;
         for (Mailbox mailbox : state.getMailboxes()) {
             for (Group group : mailbox.groups) {
@@ -139,7 +131,7 @@ final class ShardLeader implements ShardListener {
         Role requiredRole = switch (request) {
             case DataRequest.Append _, DataRequest.Execute _, DataRequest.PollQueries _, DataRequest.CloseClient _ ->
                 Role.DEVICE;
-            case DataRequest.GetReport _, DataRequest.Reconcile _, DataRequest.ReclaimNames _ -> Role.OPERATOR;
+            case DataRequest.GetReport _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
         Failure refusal = Refusals.checkRole(request, principal.role(), requiredRole);
@@ -163,11 +155,12 @@ final class ShardLeader implements ShardListener {
                 arrivals.onChunk(chunk, responder);
             }
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
-            case DataRequest.QueryMailbox query -> moves.onQuery(query, responder);
+            case DataRequest.RestoreReservation restore -> arrivals.onRestoreReservation(restore, responder);
             case DataRequest.FindGains find -> new GainScan(leadership, find, responder).scanMailboxes();
-            case DataRequest.ReclaimNames _ -> reclaimer.reconcileMailboxes(responder);
-            case DataRequest.Reconcile reconcile ->
-                (reconcile.resolvesConflicts() ? resolver : announcer).reconcileMailboxes(responder);
+            case DataRequest.QueryMailbox _,
+                    DataRequest.ReclaimNames _,
+                    DataRequest.Reconcile _,
+                    DataRequest.ResumeShard _ -> throw new IllegalArgumentException("RecoveryServer serves " + request);
         }
     }
 

@@ -91,6 +91,7 @@ final class AppendApplier {
         Outbox outbox = source.getOrCreateOutbox();
         long sequence = route.deliveredSequence + route.entries.size();
         if (destination == null
+                || route.firstUncertainSequence != 0
                 || destination.deleting
                 || !outbox.isReleased(route.entries.getLast())
                 || !destination.selectChannel(route.channelId)

@@ -97,9 +97,29 @@ public sealed interface Command {
         }
     }
 
-    /** Precedes all requests after a forced recovery. {@code count} is the shard's number of recoveries. */
+    /** Precedes all requests after a forced recovery. {@code count} is the number of that recovery. */
     @Tag(110)
     record RecordRecovery(int count) implements Command {}
+
+    /** Precedes all requests after a restore from a backup. {@code channelIdGap} is random, because a backup may be restored twice. */
+    @Tag(115)
+    record RecordRestore(long copyTimeMs, int channelIdGap) implements Command {}
+
+    /** Lets the mailboxes of a recovered shard serve again. */
+    @Tag(111)
+    record FinishRecovery() implements Command {}
+
+    /** Replaces the mailboxes that the directory does not list. */
+    @Tag(112)
+    record RecordUnnamed(List<Long> mailboxIds) implements Command {}
+
+    @Tag(113)
+    record RestoreReservation(DataRequest.RestoreReservation request) implements MoveCommand {}
+
+    /** Skips the sequences up to {@code lastSequence}, which the route's channel accepted before a forced recovery. */
+    @Tag(114)
+    record SkipLostSends(long mailboxId, long epoch, String destination, long routeId, long lastSequence)
+            implements OutboxCommand {}
 
     /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
     @Tag(40)
@@ -196,8 +216,16 @@ public sealed interface Command {
     @Tag(18)
     record Release(Departure.Key key) implements MoveCommand {}
 
+    /** {@code hasMessages} means that a history which a forced recovery has lost sent on the channel. */
     @Tag(19)
-    record BindRoute(long mailboxId, long epoch, String destination, long routeId, long destinationId, int channelId)
+    record BindRoute(
+            long mailboxId,
+            long epoch,
+            String destination,
+            long routeId,
+            long destinationId,
+            int channelId,
+            boolean hasMessages)
             implements OutboxCommand {}
 
     @Tag(20)

@@ -99,7 +99,10 @@ public final class CommandApplier {
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> sweepListener.accept(sweep, Sweeper.sweep(state, sweep));
-            case Command.RecordRecovery recovery -> recordRecovery(recovery.count());
+            case Command.RecordRecovery recovery -> RecoveryApplier.recordRecovery(state, recovery.count());
+            case Command.RecordRestore restore -> RecoveryApplier.recordRestore(state, restore);
+            case Command.FinishRecovery _ -> state.recovery.isSuspended = false;
+            case Command.RecordUnnamed unnamed -> RecoveryApplier.recordUnnamedMailboxes(state, unnamed);
             case Command.ForgetDeletion forget -> {
                 state.deletions.remove(forget.mailboxId());
                 state.deletionNotices.remove(forget.mailboxId());
@@ -150,15 +153,6 @@ public final class CommandApplier {
             }
         }
         state.lastInstalledIds[request.directoryShardId()] = highestId;
-    }
-
-    private void recordRecovery(int count) {
-        if (count > state.recoveryCount) {
-            state.recoveryCount = count;
-            for (long mailboxId : state.copyMailboxIds()) {
-                Objects.requireNonNull(state.findForUpdate(mailboxId)).skipLostIdentifiers();
-            }
-        }
     }
 
     private void discardCopy(Command.DiscardCopy command) {

@@ -35,8 +35,11 @@ final class MoveApplier {
                 return reserveMailbox(reserve);
             }
             case Command.ApplyChunk chunk -> {
-                return new DataResponse.Copied(applyChunk(chunk.chunk()));
+                return isReservationLost(chunk.chunk().reservationId())
+                        ? new DataResponse.ReservationLost()
+                        : new DataResponse.Copied(applyChunk(chunk.chunk()));
             }
+            case Command.RestoreReservation restore -> restoreReservation(restore.request());
             case Command.CancelReservation cancel -> {
                 Reservation reservation = state.reservations.get(cancel.mailboxId());
                 if (reservation != null && reservation.header().id() == cancel.reservationId()) {
@@ -113,6 +116,39 @@ final class MoveApplier {
         return new DataResponse.Reserved(header.id());
     }
 
+    /** An id above the last one comes from a lost recovery whose clock was ahead. */
+    private boolean isReservationLost(long reservationId) {
+        return state.recovery.isReservationLost(reservationId)
+                || (state.recoveryCount > 0 && reservationId > state.lastReservationId);
+    }
+
+    /** Applies once for each lost id. If this shard has a later copy of the mailbox, the departed one counts as arrived. */
+    private void restoreReservation(DataRequest.RestoreReservation request) {
+        state.recovery.addLostReservations(state.lastReservationId + 1, request.reservationId());
+        state.lastReservationId = Math.max(state.lastReservationId, request.reservationId());
+        Mailbox served = state.findForUpdate(request.mailboxId());
+        Reservation existing = state.reservations.get(request.mailboxId());
+        if (!state.recovery.removeLostReservation(request.reservationId())
+                || (served != null && served.epoch > request.epoch())
+                || (existing != null && existing.header().moveId() > request.moveId())
+                || state.hasLeft(request.mailboxId(), request.moveId() + 1)) {
+            return;
+        }
+        if (served != null) {
+            state.removeMailbox(served);
+            served.inbox.clear();
+        }
+        if (existing != null) {
+            discardReservation(existing);
+        }
+        state.reservations.put(
+                request.mailboxId(),
+                new Reservation(
+                        new Reservation.Header(
+                                request.reservationId(), request.moveId(), request.sourceShardId(), 0, 0),
+                        new Mailbox(request.mailboxId(), request.name(), state.store)));
+    }
+
     private void discardReservation(Reservation reservation) {
         state.reservations.remove(reservation.mailbox().id);
         reservation.mailbox().inbox.clear();
@@ -141,6 +177,9 @@ final class MoveApplier {
         }
         if (chunk.last()) {
             state.reservations.remove(mailbox.id);
+            if (header.id() <= state.recovery.maxLostReservationId) {
+                RecoveryApplier.skipLostIdentifiers(state, mailbox);
+            }
             completeArrival(mailbox);
             return -1;
         }

@@ -6,6 +6,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.rpc.Failure;
@@ -15,6 +16,11 @@ import java.util.function.Consumer;
 
 /** Removes delivered effects from outboxes, and turns undeliverable ones into dead letters. */
 final class OutboxApplier {
+    private static final Failure POSSIBLE_REPEAT = new Failure(
+            ErrorCode.UNAVAILABLE,
+            "the handler ran again after a forced recovery; the destination may have accepted this message",
+            true);
+
     private final ShardState state;
 
     OutboxApplier(ShardState state) {
@@ -33,6 +39,9 @@ final class OutboxApplier {
                     if (route.destinationId == 0) {
                         route.destinationId = bind.destinationId();
                         route.channelId = bind.channelId();
+                        if (bind.hasMessages()) {
+                            route.firstUncertainSequence = Math.max(route.firstUncertainSequence, 1);
+                        }
                         state.listener.onRouteReset(mailbox, route);
                     }
                 });
@@ -60,6 +69,12 @@ final class OutboxApplier {
                         bypass.successors().forEach(successor -> addRoute(mailbox, successor, route.idleMinutes));
                     }
                 });
+            case Command.SkipLostSends skip ->
+                updateRoute(
+                        outbox,
+                        skip.destination(),
+                        skip.routeId(),
+                        route -> skipLostSends(mailbox, route, skip.lastSequence()));
             case Command.PromoteControl _ -> outbox.promoteControl();
             case Command.BindControl bind -> {
                 if (bind.sequence() == outbox.getControlSequence()) {
@@ -90,6 +105,28 @@ final class OutboxApplier {
             state.listener.onRouteReset(mailbox, route);
         }
         return OperationResult.COMPLETED;
+    }
+
+    /** An event from before the recovery may have run in the lost history too, so its sends may repeat accepted ones. */
+    private void skipLostSends(Mailbox mailbox, Route route, long lastSequence) {
+        Outbox outbox = mailbox.getOrCreateOutbox();
+        while (route.deliveredSequence < lastSequence
+                && !route.entries.isEmpty()
+                && outbox.isReleased(route.entries.getFirst())) {
+            if (route.deliveredSequence + 1 < route.firstUncertainSequence) {
+                outbox.completeSend(route);
+            } else if (mailbox.readerOffsets.findNextJump(
+                            route.entries.getFirst().causeOffset())
+                    != Long.MAX_VALUE) {
+                addDeadLetter(mailbox, outbox.completeSend(route), POSSIBLE_REPEAT);
+            } else {
+                route.deliveredSequence = lastSequence;
+            }
+        }
+        if (route.deliveredSequence >= lastSequence) {
+            route.firstUncertainSequence = 0;
+        }
+        state.listener.onRouteReset(mailbox, route);
     }
 
     /** A route without sends leads transitive waits to {@code destination}. */

@@ -40,9 +40,10 @@ public final class ShardState {
 
     public final Map<Long, DeletionNotice> deletionNotices = new LinkedHashMap<>();
     public final Set<ChannelClosure> closures = new LinkedHashSet<>();
+    public final RecoveryState recovery = new RecoveryState();
     public ShardListener listener = ShardListener.NONE;
 
-    final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
+    public final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
     Limits limits = Limits.DEFAULT;
 
     @Nullable
@@ -50,7 +51,7 @@ public final class ShardState {
 
     long lastReservationId;
 
-    /** The number of forced recoveries that the mailboxes have accounted for. */
+    /** The latest forced recovery that the mailboxes have accounted for. */
     public int recoveryCount;
     /** The wall clock of the last entry. */
     public long timeMs;
@@ -117,11 +118,15 @@ public final class ShardState {
         if (findMailbox(mailboxId) != null) {
             return DataResponse.Presence.SERVED;
         }
-        Departure.Key departure = departures.ceilingKey(new Departure.Key(mailboxId, Long.MIN_VALUE));
-        boolean isTransient = reservations.containsKey(mailboxId)
-                || deletions.containsKey(mailboxId)
-                || (departure != null && departure.mailboxId() == mailboxId);
-        return isTransient ? DataResponse.Presence.TRANSIENT : DataResponse.Presence.ABSENT;
+        return reservations.containsKey(mailboxId) || hasLeft(mailboxId, Long.MIN_VALUE)
+                ? DataResponse.Presence.TRANSIENT
+                : DataResponse.Presence.ABSENT;
+    }
+
+    /** Returns whether the mailbox is being deleted here, or has a departure from {@code minMoveId} on. */
+    public boolean hasLeft(long mailboxId, long minMoveId) {
+        Departure.Key departure = departures.ceilingKey(new Departure.Key(mailboxId, minMoveId));
+        return deletions.containsKey(mailboxId) || (departure != null && departure.mailboxId() == mailboxId);
     }
 
     public MailboxLocation getLocation(Mailbox mailbox) {

@@ -44,4 +44,13 @@ sealed interface SnapshotItem {
     /** An entry of the code table. Later parts omit this code. */
     @Tag(60)
     record Code(GroupCode code) implements SnapshotItem {}
+
+    @Tag(110)
+    record Recovery(
+            boolean isSuspended,
+            List<Long> unnamedMailboxIds,
+            long maxLostReservationId,
+            List<RecoveryState.IdRange> lostReservations,
+            long copyTimeMs)
+            implements SnapshotItem {}
 }

@@ -27,6 +27,7 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
         for (ByteReader reader = new ByteReader(chunk); reader.hasRemaining(); ) {
             switch (SnapshotItem.CODEC.read(reader)) {
                 case SnapshotItem.Shard shard -> restoreShard(shard);
+                case SnapshotItem.Recovery recovery -> state.recovery.restoreItem(recovery);
                 case SnapshotItem.Notice(DeletionNotice notice) ->
                     state.deletionNotices.put(notice.mailboxId(), notice);
                 case SnapshotItem.Code(GroupCode code) -> {

@@ -67,6 +67,9 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 List.copyOf(state.closures),
                 state.clockMs,
                 state.recoveryCount));
+        if (state.recoveryCount > 0 || state.recovery.copyTimeMs > 0 || !state.recovery.unnamedMailboxIds.isEmpty()) {
+            addItem(state.recovery.toSnapshotItem());
+        }
         state.codes.listCodes().forEach(code -> addItem(new SnapshotItem.Code(code)));
         state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
         state.reservations

@@ -123,8 +123,8 @@ public final class ClusterAdmin {
         return new ShardRecovery(this, router, mode, callback).start();
     }
 
-    Cancellable reconcileMailboxes(StatusBuilder reports, Runnable onReconciled) {
-        return new ClusterReconciliation(router, reports, onReconciled, refusalListener).start();
+    Cancellable reconcileMailboxes(StatusBuilder reports, Set<Integer> leaderlessIds, Runnable onReconciled) {
+        return new ClusterReconciliation(router, reports, leaderlessIds, onReconciled, refusalListener).start();
     }
 
     Cancellable collectReports(boolean isDetailed, Consumer<StatusBuilder> callback) {

@@ -3,36 +3,64 @@ package io.postrider.protocol.admin;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * The last stage of {@code recover --accept-data-loss}. The directory may have lost creations and moves too, so all
- * data shards reclaim their names and then announce their locations before any of them resolves a conflict. See
+ * data shards reclaim their names and then announce their locations before any of them resolves a conflict. A second pass
+ * covers the mailboxes that were between two shards until the recovered ones resumed. See
  * journal/lost-names.md.
  */
 final class ClusterReconciliation implements Cancellable {
 
     private final Router router;
     private final StatusBuilder reports;
+    private final Set<Integer> leaderlessIds;
     private final Runnable onReconciled;
     private final Consumer<Failure> onFailed;
     private final List<Cancellable> calls = new ArrayList<>();
     private int pendingCallCount;
 
-    ClusterReconciliation(Router router, StatusBuilder reports, Runnable onReconciled, Consumer<Failure> onFailed) {
+    ClusterReconciliation(
+            Router router,
+            StatusBuilder reports,
+            Set<Integer> leaderlessIds,
+            Runnable onReconciled,
+            Consumer<Failure> onFailed) {
         this.router = router;
         this.reports = reports;
+        this.leaderlessIds = leaderlessIds;
         this.onReconciled = onReconciled;
         this.onFailed = onFailed;
     }
 
     Cancellable start() {
-        callShards(new DataRequest.ReclaimNames(), this::reconcileLocations);
+        Request reclaim = new DataRequest.ReclaimNames();
+        Request announce = new DataRequest.Reconcile(false);
+        Request resolve = new DataRequest.Reconcile(true);
+        Request resume = new DataRequest.ResumeShard();
+        Request resumeDirectory = new DirectoryRequest.ResumeDirectory();
+        // A comparison would wait for the shards without a leader.
+        runRounds(
+                leaderlessIds.isEmpty()
+                        ? List.of(
+                                reclaim,
+                                announce,
+                                resolve,
+                                resume,
+                                reclaim,
+                                announce,
+                                resumeDirectory,
+                                resolve,
+                                new DirectoryRequest.FindLostNames())
+                        : List.of(resume, resumeDirectory));
         return this;
     }
 
@@ -42,13 +70,19 @@ final class ClusterReconciliation implements Cancellable {
         calls.clear();
     }
 
-    private void reconcileLocations() {
-        callShards(new DataRequest.Reconcile(false), () -> callShards(new DataRequest.Reconcile(true), onReconciled));
+    private void runRounds(List<Request> requests) {
+        if (requests.isEmpty()) {
+            onReconciled.run();
+        } else {
+            callShards(requests.getFirst(), () -> runRounds(requests.subList(1, requests.size())));
+        }
     }
 
     private void callShards(Request request, Runnable onAnswered) {
-        List<Integer> shardIds =
-                reports.listShardIds().stream().filter(ShardIds::isDataShard).toList();
+        List<Integer> shardIds = reports.listShardIds().stream()
+                .filter(shardId -> shardId != ShardIds.CATALOG && !leaderlessIds.contains(shardId))
+                .filter(shardId -> ShardIds.isDataShard(shardId) == (request instanceof DataRequest))
+                .toList();
         calls.clear();
         pendingCallCount = shardIds.size();
         if (shardIds.isEmpty()) {

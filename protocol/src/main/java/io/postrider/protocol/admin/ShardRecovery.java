@@ -40,6 +40,7 @@ final class ShardRecovery {
     private final Set<Integer> leaderlessIds = new TreeSet<>();
     private final Set<Integer> attemptedIds = new TreeSet<>();
     private @Nullable NodeInfo relay;
+    private int topologyEntryCount;
     private long startedAtNs;
     private long stageStartedAtNs;
 
@@ -48,17 +49,10 @@ final class ShardRecovery {
         this.router = router;
         this.callback = callback;
         acceptsDataLoss = mode == RecoveryMode.ACCEPT_DATA_LOSS;
-        remainingStages.add(RecoveryMode.TRUST_DISKS);
-        if (acceptsDataLoss) {
-            remainingStages.add(mode);
-        }
     }
 
     Cancellable start() {
-        slot.setStep(admin.collectReports(true, reports -> {
-            startedAtNs = router.getLoop().getNanoTime();
-            onReports(reports);
-        }));
+        slot.setStep(admin.collectReports(true, this::onReports));
         return () -> {
             slot.cancel();
             replicaCalls.forEach(Cancellable::cancel);
@@ -67,6 +61,20 @@ final class ShardRecovery {
 
     private void onReports(StatusBuilder reports) {
         long nowNs = router.getLoop().getNanoTime();
+
+        int entryCount = router.getTopology().getSnapshot().getNodeCount()
+                + reports.listShardIds().size();
+        if (entryCount > topologyEntryCount) {
+            // The earlier topology may have lacked the nodes with the longest logs.
+            topologyEntryCount = entryCount;
+            startedAtNs = nowNs;
+            stageStartedAtNs = nowNs;
+            remainingStages.clear();
+            remainingStages.add(RecoveryMode.TRUST_DISKS);
+            if (acceptsDataLoss) {
+                remainingStages.add(RecoveryMode.ACCEPT_DATA_LOSS);
+            }
+        }
         // A leader that has just lost its quorum steps down only after some seconds.
         if (nowNs - startedAtNs < TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS)
                 && leaderlessIds.addAll(reports.listShardIds().stream()
@@ -89,8 +97,8 @@ final class ShardRecovery {
             attemptedIds.removeAll(leaderlessIds);
             Runnable onFinished = () -> callback.accept(List.copyOf(attemptedIds));
             // Also if no shard was recovered, so that a repetition completes an interrupted run.
-            if (acceptsDataLoss && leaderlessIds.isEmpty()) {
-                slot.setStep(admin.reconcileMailboxes(reports, onFinished));
+            if (acceptsDataLoss) {
+                slot.setStep(admin.reconcileMailboxes(reports, leaderlessIds, onFinished));
             } else {
                 onFinished.run();
             }

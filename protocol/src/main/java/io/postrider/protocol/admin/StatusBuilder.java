@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the topology with the reports of the reachable nodes. */
@@ -99,7 +100,15 @@ final class StatusBuilder {
                             .map(DegradedShard::reason)
                             .toList());
         }
+        addReasons(
+                reasons,
+                listShardIds().stream()
+                        .map(this::findLeader)
+                        .filter(Objects::nonNull)
+                        .flatMap(leader -> leader.report().problems().stream())
+                        .toList());
         addReasons(reasons, NodeProblems.describeSlowNodes(reportsByNode.values(), this::describeNode));
+        addReasons(reasons, describeUnstartedShards());
         addReasons(reasons, NodeProblems.describeClocks(reportsByNode.values(), this::describeNode));
         List<ShardReport> reports = listShardReports();
         addReasons(
@@ -222,6 +231,24 @@ final class StatusBuilder {
         String reason = describeShard(leader.shardId()) + " has " + liveCount + " of " + Membership.REPLICA_COUNT
                 + " replicas: " + String.join("; ", causes);
         return new DegradedShard(leader.shardId(), true, liveCount, reason);
+    }
+
+    /** A shard enters the topology after its first election, which needs all its voters. */
+    private List<String> describeUnstartedShards() {
+        List<String> reasons = new ArrayList<>();
+        for (int shardId : new TreeSet<>(replicasByShard.keySet())) {
+            for (long voterId : listReplicas(shardId).getFirst().report().voterIds()) {
+                Topology.NodeEntry voter = topology.getNode(voterId);
+                if (topology.getShard(shardId) == null
+                        && voter != null
+                        && voter.state() == NodeState.ACTIVE
+                        && !reportsByNode.containsKey(voterId)) {
+                    reasons.add(describeShard(shardId) + " has not started: " + describeNode(voterId)
+                            + " is down; start or drain it");
+                }
+            }
+        }
+        return reasons;
     }
 
     private DegradedShard describeLeaderless(int shardId) {

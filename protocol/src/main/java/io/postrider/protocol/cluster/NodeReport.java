@@ -43,6 +43,7 @@ public record NodeReport(
      * @param isDelegate whether it leads at the request of the preferred node, whose machine is busy
      * @param digests if the shard has diverged, the replica's last digests before it stopped
      * @param colocatedIds on the leader, the members whose failure domain has another voter
+     * @param problems on the leader, what a forced recovery has left to the operator
      */
     public record ReplicaReport(
             int shardId,
@@ -58,5 +59,6 @@ public record NodeReport(
             boolean isLagging,
             boolean isDelegate,
             List<StateDigest> digests,
-            List<Long> colocatedIds) {}
+            List<Long> colocatedIds,
+            List<String> problems) {}
 }

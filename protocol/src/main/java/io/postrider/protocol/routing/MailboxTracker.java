@@ -47,6 +47,11 @@ public abstract class MailboxTracker {
      */
     protected abstract void onLost(Failure failure, @Nullable MailboxLocation replacement);
 
+    /** Returns whether the call frees the name of a mailbox that a forced recovery has lost. Any other call fails. */
+    protected boolean releasesLostName() {
+        return false;
+    }
+
     public final String getName() {
         return name;
     }
@@ -146,6 +151,11 @@ public abstract class MailboxTracker {
                 onLost(Objects.requireNonNull(result.failure()), null);
             } else if (adoptLocation(location)) {
                 onLocated();
+            } else if (location.mailboxId() == mailboxId && result.isLost() && !releasesLostName()) {
+                String message =
+                        "mailbox '" + name + "' was lost in a forced recovery; delete it with force to free its name";
+                // A call on a glob would silently skip a mailbox that is not found.
+                onLost(new Failure(ErrorCode.UNAVAILABLE, message), null);
             } else if (location.mailboxId() == mailboxId) {
                 onNotNewer.accept(location);
             } else {

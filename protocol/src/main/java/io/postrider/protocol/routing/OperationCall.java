@@ -88,9 +88,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
         cancel();
         switch (result) {
             case OperationResult.NotHere notHere -> {
-                if (operation instanceof Operation.Delete delete
-                        && delete.force()
-                        && ++notHereCount % REDIRECTS_PER_LOSS_CHECK == 0) {
+                if (releasesLostName() && ++notHereCount % REDIRECTS_PER_LOSS_CHECK == 0) {
                     dispatched = true;
                     dispatcher.releaseLostName(getName());
                 }
@@ -110,6 +108,11 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
 
             default -> callback.onResult(getMailboxId(), result);
         }
+    }
+
+    @Override
+    protected boolean releasesLostName() {
+        return operation instanceof Operation.Delete delete && delete.force();
     }
 
     @Override

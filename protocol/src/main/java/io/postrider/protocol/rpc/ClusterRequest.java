@@ -69,9 +69,11 @@ public sealed interface ClusterRequest extends Request {
      *
      * @param contact null if the sender knows no cluster
      * @param silentIds nodes for which the sender needs a newer address
+     * @param topologyVersion that of the sender's cache
      */
     @Tag(78)
-    record Discover(Topology.NodeEntry sender, @Nullable ClusterContact contact, List<Long> silentIds)
+    record Discover(
+            Topology.NodeEntry sender, @Nullable ClusterContact contact, List<Long> silentIds, long topologyVersion)
             implements ClusterRequest {}
 
     /** Paxos phase 1 among the seeds if {@code founders} is empty, else phase 2. Answered with {@code FoundingVote}. */
@@ -175,4 +177,8 @@ public sealed interface ClusterRequest extends Request {
     /** A node's revocations that a forced recovery of the catalog has lost, perhaps together with their tokens. */
     @Tag(129)
     record RestoreRevocations(List<Long> tokenIds) implements CatalogRequest {}
+
+    /** Lists a shard and its nodes again if a forced recovery of the catalog has lost them. Answered with {@code Done}. */
+    @Tag(135)
+    record RestoreShard(Membership membership, long ownerId) implements CatalogRequest {}
 }

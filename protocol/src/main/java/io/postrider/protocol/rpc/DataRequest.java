@@ -162,6 +162,20 @@ public sealed interface DataRequest extends Request {
     @Tag(10)
     record ReclaimNames() implements DataRequest {}
 
+    /** Ends the suspension that follows a forced recovery. Answered with {@code Done} once the shard's departures have arrived. */
+    @Tag(133)
+    record ResumeShard() implements DataRequest {}
+
+    /**
+     * Nodes only. Grants a reservation again if a forced recovery has lost it. Answered with {@code Done}.
+     *
+     * @param epoch that of the departed mailbox
+     */
+    @Tag(134)
+    record RestoreReservation(
+            long mailboxId, long moveId, String name, int sourceShardId, long reservationId, long epoch)
+            implements DataRequest {}
+
     /** Nodes only. Answered with {@code Gains}: the best moves of the shard's mailboxes, except for {@code excludedNames}. */
     @Tag(12)
     record FindGains(RebalancingPolicy policy, List<String> liveSites, List<String> excludedNames, int maxCount)

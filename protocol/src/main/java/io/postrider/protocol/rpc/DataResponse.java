@@ -42,11 +42,16 @@ public sealed interface DataResponse extends Response {
     @Tag(15)
     record Copied(int nextChunkIndex) implements DataResponse {}
 
+    /** A forced recovery has lost the reservation of a chunk, so the mailbox has not arrived. */
+    @Tag(131)
+    record ReservationLost() implements DataResponse {}
+
     @Tag(16)
     record MoveState(boolean active) implements DataResponse {}
 
+    /** {@code hasLeft} is true while the shard has a departure or a deletion of the mailbox. */
     @Tag(17)
-    record MailboxPresence(Presence presence) implements DataResponse {}
+    record MailboxPresence(Presence presence, boolean hasLeft) implements DataResponse {}
 
     @Tag(18)
     record Gains(List<MoveGain> gains) implements DataResponse {}

@@ -15,8 +15,9 @@ public sealed interface DirectoryRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
-            case ListNames _, ListTombstones _, Create _, ReleaseLostName _ -> Role.OPERATOR;
-            case UpdateLocations _, ReconcileLocations _, RestoreNames _ -> Role.NODE;
+            case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _ ->
+                Role.OPERATOR;
+            case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _ -> Role.NODE;
         };
     }
 
@@ -65,6 +66,18 @@ public sealed interface DirectoryRequest extends Request {
     /** Removes {@code name} if its shard has lost the mailbox in a forced recovery. Answered with {@code Done} either way. */
     @Tag(48)
     record ReleaseLostName(String name) implements DirectoryRequest {}
+
+    /** Records the names whose shards lack their mailboxes, and is then answered with {@code Done}. */
+    @Tag(131)
+    record FindLostNames() implements DirectoryRequest {}
+
+    /** Nodes only. Makes later mailbox ids exceed {@code lastMailboxId}. Answered with {@code Done}. */
+    @Tag(132)
+    record SkipMailboxIds(long lastMailboxId) implements DirectoryRequest {}
+
+    /** Ends the suspension that follows a forced recovery. Answered with {@code Done}. */
+    @Tag(136)
+    record ResumeDirectory() implements DirectoryRequest {}
 
     /** An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token. */
     record NewMailbox(String name, int shardId, RequestId requestId) {

@@ -38,9 +38,14 @@ public sealed interface DirectoryResponse extends Response {
      * earlier attempt created the mailbox and it has been deleted.
      *
      * @param existed in the answer to a creation, whether the name was in use, so that the request created nothing
+     * @param isLost whether a forced recovery has lost the mailbox at {@code location}
      */
     record NameResult(
-            @Nullable MailboxLocation location, @Nullable Failure failure, boolean existed) {
+            @Nullable MailboxLocation location, @Nullable Failure failure, boolean existed, boolean isLost) {
+        public NameResult(@Nullable MailboxLocation location, @Nullable Failure failure, boolean existed) {
+            this(location, failure, existed, false);
+        }
+
         public NameResult(@Nullable MailboxLocation location, @Nullable Failure failure) {
             this(location, failure, false);
         }

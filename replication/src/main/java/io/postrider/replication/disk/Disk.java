@@ -34,4 +34,9 @@ public interface Disk {
 
     /** Stores a value outside the directory, in memory that survives the process but not a restart of the machine. */
     void writeWatermark(byte[] watermark) throws IOException;
+
+    /** Returns when a process last found that this directory is a copy, as after a restore, or 0. That may be now, at {@code nowMs}. */
+    default long readCopyTimeMs(long nowMs) throws IOException {
+        return 0;
+    }
 }

@@ -1,19 +1,27 @@
 package io.postrider.replication.disk;
 
+import io.postrider.protocol.codec.Slice;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of the local file system. */
 public final class FileDisk implements Disk, Closeable {
+
+    private static final String ORIGIN_FILE_NAME = "origin";
+    private static final int ORIGIN_BYTES = 100;
 
     private final Path directory;
     private final FileStore fileStore;
@@ -92,6 +100,32 @@ public final class FileDisk implements Disk, Closeable {
         if (file != null) {
             file.write(watermark);
         }
+    }
+
+    /** The file holds its own inode number and creation time, which no copy preserves. */
+    @Override
+    public long readCopyTimeMs(long nowMs) throws IOException {
+        long copyTimeMs = 0;
+        try (DiskFile file = openFile(ORIGIN_FILE_NAME)) {
+            Path path = directory.resolve(ORIGIN_FILE_NAME);
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            String identity = Files.getAttribute(path, "unix:ino") + " " + attributes.creationTime() + " ";
+            String content = new String(file.read(0, ORIGIN_BYTES), StandardCharsets.US_ASCII).trim();
+            if (content.matches(Pattern.quote(identity) + "[0-9]{1,18}")) {
+                return Long.parseLong(content.substring(identity.length()));
+            }
+            copyTimeMs = content.isEmpty() ? 0 : nowMs;
+            file.write(
+                    0,
+                    List.of(Slice.of(
+                            Arrays.copyOf((identity + copyTimeMs).getBytes(StandardCharsets.US_ASCII), ORIGIN_BYTES))));
+            // A file system without creation times reports this time instead.
+            Files.setLastModifiedTime(path, attributes.lastModifiedTime());
+            file.sync();
+        } catch (DiskFullException _) {
+            // A node with a full disk must start. Its next start repeats this.
+        }
+        return copyTimeMs;
     }
 
     private @Nullable WatermarkFile openWatermark() {

@@ -112,6 +112,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public long getCopyTimeMs() {
+        return context.store().getCopyTimeMs();
+    }
+
+    @Override
     public long getIsolationMs() {
         Proposer proposer = findProposer();
         return proposer == null ? 0 : proposer.getIsolationMs();

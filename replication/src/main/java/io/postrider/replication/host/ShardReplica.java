@@ -285,7 +285,9 @@ final class ShardReplica implements ConsensusListener {
             recovery = null;
             cancelDownload();
             log.setCommittedMembership(Memberships.startEpoch(
-                    log.getCommittedMembership(), context.environment().node()));
+                    log.getCommittedMembership(),
+                    context.environment().node(),
+                    context.getLoop().getWallClockMs()));
             log.clearDivergence();
             digests.clear();
             log.finishRecovery();
@@ -526,6 +528,10 @@ final class ShardReplica implements ConsensusListener {
                 && isNeeded(snapshot)
                 && context.store().hasSpaceForSnapshots()
                 && (download == null || !download.continueFrom(sender))) {
+            if (log.divergesFrom(snapshot)) {
+                stopDivergedReplica(sender);
+                return;
+            }
             LOGGER.info("shard {}: downloading a snapshot of {} bytes", log.getShardId(), snapshot.byteCount());
             cancelDownload();
             download = new SnapshotDownload(context, sender, snapshot, copy -> installSnapshot(sender, copy));

@@ -1,6 +1,7 @@
 package io.postrider.replication.raft;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import java.util.ArrayList;
@@ -71,14 +72,14 @@ public final class Memberships {
                 || (!jointQuorum.isEmpty() && nodeIds.containsAll(NodeInfo.listIds(jointQuorum)));
     }
 
-    /** Returns the number of forced recoveries, which is the upper half of the version. */
+    /** Returns the number of the latest forced recovery, or 0. It is the upper half of the version. */
     public static int getEpoch(Membership membership) {
         return (int) (membership.version() >>> EPOCH_SHIFT);
     }
 
-    public static Membership startEpoch(Membership membership, NodeInfo onlyVoter) {
-        return new Membership(
-                membership.shardId(), (getEpoch(membership) + 1L) << EPOCH_SHIFT, List.of(onlyVoter), List.of());
+    public static Membership startEpoch(Membership membership, NodeInfo onlyVoter, long wallClockMs) {
+        long epoch = Math.max(getEpoch(membership) + 1L, CounterFloors.computeCoarseFloor(wallClockMs));
+        return new Membership(membership.shardId(), epoch << EPOCH_SHIFT, List.of(onlyVoter), List.of());
     }
 
     public static Membership addLearner(Membership membership, NodeInfo node) {

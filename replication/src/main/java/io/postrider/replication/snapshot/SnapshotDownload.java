@@ -45,7 +45,8 @@ public final class SnapshotDownload implements Cancellable {
                 snapshot.position(),
                 snapshot.byteCount(),
                 snapshot.blockBytes(),
-                snapshot.digest());
+                snapshot.digest(),
+                snapshot.termStarts());
         file = new SnapshotFile(context, copy.fileId());
         onWritten(0);
     }

@@ -10,6 +10,7 @@ import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.RecordType;
 import io.postrider.replication.store.SnapshotInfo;
+import io.postrider.replication.store.TermStart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ final class SnapshotWriter implements Cancellable {
     private final long startNanos;
     private final LogPosition logPosition;
     private final int digest;
+    private final List<TermStart> termStarts;
     private final Consumer<@Nullable SnapshotInfo> onFinished;
     private final long fileId;
     private final SnapshotFile file;
@@ -45,6 +47,7 @@ final class SnapshotWriter implements Cancellable {
         this.source = source;
         this.logPosition = logPosition;
         digest = context.log().getIndex().getDigest(logPosition.index());
+        termStarts = context.log().listTermStarts(logPosition.index());
         this.onFinished = onFinished;
         fileId = context.getLoop().getRandom().nextLong();
         file = new SnapshotFile(context, fileId);
@@ -69,7 +72,8 @@ final class SnapshotWriter implements Cancellable {
         Slice bytes = Objects.requireNonNull(source).readChunk();
         if (bytes == null) {
             closeSource();
-            SnapshotInfo snapshot = new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes, digest);
+            SnapshotInfo snapshot =
+                    new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes, digest, termStarts);
             DiskQueue.Update write = takeWrite();
             submitUpdate(
                     () -> {

@@ -26,6 +26,7 @@ public final class SegmentStore {
     private final EntryCache.Budget cacheBudget;
     private final Map<Integer, ShardLog> logs = new TreeMap<>();
     private final long reserveBytes;
+    private final long copyTimeMs;
     private long freeBytes;
     private long segmentTickCount;
     private long batchCountAtSpaceCheck;
@@ -61,6 +62,7 @@ public final class SegmentStore {
         reserveBytes = Math.min(
                 environment.settings().reserveBytes(), environment.disk().getTotalBytes() / 3);
         freeBytes = environment.disk().getFreeBytes();
+        copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs());
     }
 
     /** Returns the logs in the order of their shard ids, including those of deleted replicas. */
@@ -96,6 +98,10 @@ public final class SegmentStore {
 
     public SnapshotFilePool getSnapshotFiles() {
         return snapshotFiles;
+    }
+
+    public long getCopyTimeMs() {
+        return copyTimeMs;
     }
 
     public DiskQueue getBulkQueue() {

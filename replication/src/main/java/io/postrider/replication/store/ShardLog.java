@@ -2,6 +2,7 @@ package io.postrider.replication.store;
 
 import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.topology.Membership;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -10,6 +11,8 @@ import org.slf4j.LoggerFactory;
 /** The entries and persistent state of one replica. Changes show at once, and become durable in their order. */
 public final class ShardLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
+
+    private static final int MAX_TERM_START_COUNT = 16;
 
     private final SegmentStore store;
     private final EntryIndex index;
@@ -275,6 +278,33 @@ public final class ShardLog {
 
     public LogPosition getSnapshotPosition() {
         return snapshot == null ? LogPosition.ZERO : snapshot.position();
+    }
+
+    /** Returns the latest terms up to {@code lastIndex}, which must not precede the snapshot. */
+    public List<TermStart> listTermStarts(long lastIndex) {
+        List<TermStart> starts = new ArrayList<>(snapshot == null ? List.of() : snapshot.termStarts());
+        for (long entryIndex = getSnapshotPosition().index() + 1; entryIndex <= lastIndex; entryIndex++) {
+            if (index.getEntry(entryIndex).isTermStart) {
+                starts.add(new TermStart(index.getPosition(entryIndex), index.getDigest(entryIndex)));
+            }
+        }
+        return List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_TERM_START_COUNT), starts.size()));
+    }
+
+    /** Returns whether the terms of {@code offered}, which follows the commit index, show that it lacks a committed entry. */
+    public boolean divergesFrom(SnapshotInfo offered) {
+        List<TermStart> ownStarts = listTermStarts(commitIndex);
+        if (ownStarts.isEmpty() || offered.termStarts().isEmpty()) {
+            return false;
+        }
+        TermStart own = ownStarts.getLast();
+        List<TermStart> earlierStarts = offered.termStarts().stream()
+                .filter(start -> start.position().index() <= commitIndex)
+                .toList();
+        return earlierStarts.isEmpty()
+                ? offered.termStarts().getFirst().position().term()
+                        <= own.position().term()
+                : !earlierStarts.getLast().equals(own);
     }
 
     /** Adopts a durable snapshot file. Unless the log contains its position, the log restarts there. */

@@ -1,6 +1,7 @@
 package io.postrider.replication.store;
 
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * Describes a complete snapshot file.
@@ -9,12 +10,24 @@ import java.util.HexFormat;
  * @param salt a random number in the checksums, which all copies share
  * @param position the last entry that the snapshot includes
  * @param digest the {@link EntryIndex#getDigest digest} of that entry
+ * @param termStarts the latest terms up to that entry, in order
  */
-public record SnapshotInfo(long fileId, long salt, LogPosition position, long byteCount, int blockBytes, int digest) {
+public record SnapshotInfo(
+        long fileId,
+        long salt,
+        LogPosition position,
+        long byteCount,
+        int blockBytes,
+        int digest,
+        List<TermStart> termStarts) {
     static final String FILE_PREFIX = "snapshot-";
 
     public SnapshotInfo {
         SegmentHeader.checkBlockBytes(blockBytes);
+    }
+
+    public SnapshotInfo(long fileId, long salt, LogPosition position, long byteCount, int blockBytes, int digest) {
+        this(fileId, salt, position, byteCount, blockBytes, digest, List.of());
     }
 
     public static String getFileName(int shardId, long fileId) {

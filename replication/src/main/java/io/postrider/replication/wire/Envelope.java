@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * A message with its address. A replication frame is a sequence of envelopes.
  *
- * @param epoch the number of forced recoveries in the sender's history of the shard
+ * @param epoch the number of the latest forced recovery in the sender's history of the shard
  * @param incarnations those that the sender knows, with its own
  * @param entries the entries of an {@link Message.Append}
  */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -75,6 +76,21 @@ class FileDiskTest {
     private IOException classifyFailure(IOException failure) throws IOException {
         try (LocalFile file = new LocalFile(directory.resolve("segment"), Files.getFileStore(directory))) {
             return file.classifyFailure(failure);
+        }
+    }
+
+    @Test
+    void noticesThatTheDirectoryIsACopy(@TempDir Path original, @TempDir Path copy) throws IOException {
+        try (FileDisk originalDisk = new FileDisk(original);
+                FileDisk copiedDisk = new FileDisk(copy)) {
+            assertThat(originalDisk.readCopyTimeMs(1)).isZero();
+            for (String name : originalDisk.listFiles()) {
+                Files.copy(original.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+
+            assertThat(originalDisk.readCopyTimeMs(2)).isZero();
+            assertThat(copiedDisk.readCopyTimeMs(3)).isEqualTo(3);
+            assertThat(copiedDisk.readCopyTimeMs(4)).isEqualTo(3);
         }
     }
 }

@@ -12,10 +12,13 @@ import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.topology.Assignment;
+import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.raft.Memberships;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.placement.Delegation;
 import io.postrider.server.node.placement.LeadershipTransfer;
@@ -173,6 +176,10 @@ final class ShardSupervisor {
     void updatePlan(ShardPlan received) {
         if (plan == null || plan.version() < received.version()) {
             plan = received;
+            // A recovered catalog may have lost the report.
+            if (!received.isEstablished() || received.membership().version() < reportedVersion) {
+                reportedVersion = 0;
+            }
             scheduleCheck();
         }
         loop.getHost().observeMembership(received.membership());
@@ -205,7 +212,8 @@ final class ShardSupervisor {
                 status.followers().stream()
                         .filter(ReplicaStatus.Follower::isColocated)
                         .map(follower -> follower.node().id())
-                        .toList());
+                        .toList(),
+                shard.isLeader() ? service.listProblems() : List.of());
     }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
@@ -339,7 +347,7 @@ final class ShardSupervisor {
         skippedCheckCount = 0;
         isPlanReached = false;
         checkPeers(replica.getStatus());
-        if (agent.getRegistration().findPlan(replica.getShardId()) != null) {
+        if (agent.getRegistration().findPlan(replica.getShardId()) != null && !mayBeUnlisted()) {
             planAge.restart();
             NodeInfo leader = replica.getLeader();
             isPlanReached = plan != null && leader != null && plan.isReachedBy(replica.getMembership(), leader.id());
@@ -357,6 +365,16 @@ final class ShardSupervisor {
             reconciler.reconcileShard(plan != null ? plan : createDefaultPlan());
             reportMembership();
         }
+    }
+
+    /** A recovered catalog sends no assignment to a node whose join it has lost, and the shard may have no other replica left. */
+    private boolean mayBeUnlisted() {
+        ClusterContact contact = agent.getDiscovery().getContact();
+        Assignment assignment = agent.getRegistration().getAssignment();
+        return contact != null
+                && assignment != null
+                && Memberships.getEpoch(contact.catalog())
+                        > Memberships.getEpoch(assignment.systemShards().getFirst());
     }
 
     private void checkPeers(ReplicaStatus status) {
@@ -407,6 +425,14 @@ final class ShardSupervisor {
         } else if (result.isAbandoned()) {
             loop.getHost()
                     .observeMembership(new Membership(replica.getShardId(), Long.MAX_VALUE, List.of(), List.of()));
+        } else if (ShardIds.isDataShard(replica.getShardId())
+                && replica.getStatus().lastLogIndex() > 0) {
+            loop.getCatalog()
+                    .callCatalog(
+                            new ClusterRequest.RestoreShard(
+                                    replica.getMembership().mapNodes(agent.getAddresses()::resolveNode),
+                                    plan == null ? 0 : plan.ownerId()),
+                            _ -> {});
         }
     }
 

@@ -25,6 +25,8 @@ public final class SimulatedDisk implements Disk {
     private Observer observer = new Observer() {};
     private byte[] watermark = new byte[0];
     private long capacityBytes = UNLIMITED_BYTES;
+    private long copyTimeMs;
+    private boolean isNewCopy;
     private int openFileCount;
     private int refusedWriteCount;
     private boolean nextSyncFails;
@@ -65,6 +67,7 @@ public final class SimulatedDisk implements Disk {
         }
         copy.watermark = watermark;
         copy.capacityBytes = capacityBytes;
+        copy.copyTimeMs = copyTimeMs;
         return copy;
     }
 
@@ -95,6 +98,18 @@ public final class SimulatedDisk implements Disk {
     public void corruptFile(String name) {
         scheduler.trace(() -> "corrupting " + name);
         Objects.requireNonNull(files.get(name)).corrupt(scheduler.getRandom());
+    }
+
+    /** Makes the next process find that the files were extracted from a backup. */
+    public void markAsCopy() {
+        isNewCopy = true;
+    }
+
+    @Override
+    public long readCopyTimeMs(long nowMs) {
+        copyTimeMs = isNewCopy ? nowMs : copyTimeMs;
+        isNewCopy = false;
+        return copyTimeMs;
     }
 
     public void failNextSync() {

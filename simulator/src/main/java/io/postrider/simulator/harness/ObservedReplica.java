@@ -202,4 +202,9 @@ public final class ObservedReplica implements ShardService {
     public void prepareHandover() {
         service.prepareHandover();
     }
+
+    @Override
+    public List<String> listProblems() {
+        return service.listProblems();
+    }
 }

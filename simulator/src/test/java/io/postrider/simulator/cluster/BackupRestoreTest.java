@@ -2,25 +2,40 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.protocol.value.Values;
+import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** What clients obtained between a backup and its restore. */
 class BackupRestoreTest {
     private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
     private final List<Runnable> backups;
+    private final Subscription reader;
 
     BackupRestoreTest() {
+        createMailbox("rig");
+        reader = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
         fixture.runFor(2000);
         fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
         backups = fixture.cluster.getMachines().stream()
@@ -43,9 +58,67 @@ class BackupRestoreTest {
                         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED));
     }
 
+    @Test
+    void mailboxIdsAndGenerationsDoNotRepeat() {
+        long lostId = createMailbox("new");
+        long lostGeneration = allocateGeneration();
+        restoreBackup();
+
+        assertThat(createMailbox("new")).isGreaterThan(lostId);
+        assertThat(allocateGeneration()).isGreaterThan(lostGeneration);
+    }
+
+    @Test
+    void channelIdsDoNotRepeat() {
+        int lostId = openChannel("first");
+        restoreBackup();
+
+        assertThat(openChannel("second")).isGreaterThan(lostId);
+    }
+
+    @Test
+    void readerFromBeforeTheRestoreSkipsNoMessage() {
+        sendMessages(5);
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(5);
+        restoreBackup();
+        sendMessages(8);
+
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(8);
+    }
+
+    private long createMailbox(String name) {
+        fixture.await(fixture.getOperator().createMailbox(name));
+        return fixture.describeMailbox(name).location().mailboxId();
+    }
+
+    private long allocateGeneration() {
+        return ((DirectoryResponse.Generation) callShard(1, new DirectoryRequest.AllocateGeneration())).generation();
+    }
+
+    private int openChannel(String sender) {
+        CompletableFuture<OperationResult> result = new CompletableFuture<>();
+        Operation open = new Operation.OpenChannel(new SenderIdentity(SenderIdentity.Kind.UNNAMED, sender, 1, ""));
+        fixture.getClient()
+                .router()
+                .execute("rig", 0, RequestId.NONE, open, (_, received) -> result.complete(received));
+        return ((OperationResult.ChannelState) fixture.await(result)).channelId();
+    }
+
+    private void sendMessages(int count) {
+        AtomicLong acknowledgedSequence = new AtomicLong();
+        SendChannel channel = SenderSession.createUnnamed(
+                        fixture.getClient().router().getSendContext(), "")
+                .openChannel("rig", ClusterFixture.createListener(acknowledgedSequence::set));
+        for (int index = 0; index < count; index++) {
+            channel.send(Values.encode(index));
+        }
+        fixture.cluster.waitUntil("the messages are acknowledged", () -> acknowledgedSequence.get() == count);
+    }
+
     private void restoreBackup() {
         fixture.runFor(10_000);
         backups.forEach(Runnable::run);
+        fixture.cluster.getMachines().forEach(machine -> machine.getDisks().forEach(SimulatedDisk::markAsCopy));
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
     }

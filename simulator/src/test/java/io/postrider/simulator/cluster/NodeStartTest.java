@@ -2,6 +2,7 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.model.Target;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,23 @@ class NodeStartTest {
 
         assertThat(machine.getNodes().getFirst().isRunning()).isFalse();
         fixture.runFor(1000);
+        fixture.waitUntilSettled();
+    }
+
+    @Test
+    void statusReportsTheShardsOfAMachineThatWasLostWhileJoining() {
+        SimulatedMachine added = fixture.addSite("site-0", 1).getFirst();
+        int shardCount = fixture.cluster.groupReplicasByShard().size();
+        added.start();
+        fixture.cluster.waitUntil(
+                "a new shard has a replica",
+                () -> fixture.cluster.groupReplicasByShard().size() > shardCount);
+        added.destroy();
+        fixture.runFor(60_000);
+
+        assertThat(fixture.getStatus().reasons().toString()).contains("has not started", added.getName());
+
+        fixture.await(fixture.getOperator().drain(Target.ofMachine(added.getName())));
         fixture.waitUntilSettled();
     }
 }

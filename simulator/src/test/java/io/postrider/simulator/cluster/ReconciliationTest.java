@@ -9,67 +9,34 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxLocation;
-import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
-import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.sending.SendChannel;
-import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
-import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What {@code recover --accept-data-loss} does with the mailboxes of replicas that lack the latest entries. */
-class ReconciliationTest {
-    private static final String NAME = "box";
-    private static final int DIRECTORY_SHARD_ID = ShardIds.getDirectoryShard(NAME);
-    private static final String OTHER_NAME = IntStream.range(0, 1000)
-            .mapToObj(index -> "other/" + index)
-            .filter(name -> ShardIds.getDirectoryShard(name) == DIRECTORY_SHARD_ID)
-            .findFirst()
-            .orElseThrow();
-
-    private final ClusterFixture fixture = new ClusterFixture(1, 1, 1);
-    private final int sourceShardId;
-    private final int destinationShardId;
-
-    ReconciliationTest() {
-        fixture.setSeeds(fixture.addSite("site-0", 14).subList(0, 3));
-        fixture.cluster.startMachines();
-        fixture.waitUntilSettled();
-        fixture.assertThreeReplicasPerShard();
-        sourceShardId = findIndependentShard(DIRECTORY_SHARD_ID);
-        destinationShardId = findIndependentShard(sourceShardId);
-        createMailbox(NAME, sourceShardId);
-    }
-
+class ReconciliationTest extends RecoveryTestBase {
     @Test
     void copyOfADepartedMailboxIsDiscarded() {
         loseChanges(() -> moveMailbox(destinationShardId), sourceShardId);
@@ -135,31 +102,6 @@ class ReconciliationTest {
         sendMessages(1);
         fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
         return fixture.await(fixture.getOperator().readLog(NAME, afterId, 0));
-    }
-
-    /** Completes {@code saved} when the sequence {@code count} is acknowledged. */
-    private SendChannel openChannel(int count, CompletableFuture<Void> saved) {
-        return SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "")
-                .openChannel(NAME, new ClusterAccess.ChannelListener() {
-                    @Override
-                    public void onAcknowledged(long sequence) {
-                        if (sequence == count) {
-                            saved.complete(null);
-                        }
-                    }
-
-                    @Override
-                    public void onFailed(Failure failure, boolean inDoubt) {
-                        throw new AssertionError(failure);
-                    }
-                });
-    }
-
-    private void sendMessages(int count) {
-        CompletableFuture<Void> saved = new CompletableFuture<>();
-        SendChannel channel = openChannel(count, saved);
-        IntStream.range(0, count).forEach(index -> channel.send(Values.encode(index)));
-        fixture.await(saved);
     }
 
     @Test
@@ -354,99 +296,5 @@ class ReconciliationTest {
 
         assertThat(isDeleted).isTrue();
         assertThat(listNames()).containsExactly(NAME);
-    }
-
-    private List<String> listNames() {
-        return fixture.await(fixture.getOperator().listNames("*", 16));
-    }
-
-    private void deleteMailbox(String name) {
-        fixture.await(fixture.getOperator().deleteMailbox(Selector.of(name), true));
-    }
-
-    /** Recovers each shard from a follower that was down during {@code changes}. */
-    private void loseChanges(Runnable changes, int... shardIds) {
-        fixture.runFor(1000);
-        List<SimulatedMachine> staleMachines =
-                IntStream.of(shardIds).mapToObj(this::getStaleMachine).toList();
-        List<SimulatedMachine> lostMachines = listLostMachines(shardIds);
-        staleMachines.forEach(SimulatedMachine::kill);
-        changes.run();
-        fixture.runFor(1000);
-        lostMachines.forEach(SimulatedMachine::destroy);
-        staleMachines.forEach(SimulatedMachine::start);
-        assertThat(fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS)))
-                .containsAll(IntStream.of(shardIds).boxed().toList());
-        assertThat(fixture.getStatus().degradedShards()).allMatch(shard -> shard.hasLeader(), "has a leader");
-    }
-
-    private Response callCatalog(ClusterRequest request) {
-        CompletableFuture<Response> response = new CompletableFuture<>();
-        fixture.getClient().router().callUntilAvailable(ShardIds.CATALOG, request, response::complete);
-        return fixture.await(response);
-    }
-
-    /** Returns a data shard that shares no machine with {@code otherId}, and whose recovery with it loses no whole shard. */
-    private int findIndependentShard(int otherId) {
-        Set<Integer> shardIds = fixture.cluster.groupReplicasByShard().keySet();
-        return shardIds.stream()
-                .filter(ShardIds::isDataShard)
-                .filter(candidateId -> IntStream.of(DIRECTORY_SHARD_ID, otherId)
-                        .allMatch(shardId -> Collections.disjoint(
-                                fixture.listReplicaMachines(shardId), fixture.listReplicaMachines(candidateId))))
-                .filter(candidateId -> shardIds.stream()
-                        .map(fixture::listReplicaMachines)
-                        .noneMatch(listLostMachines(candidateId, otherId)::containsAll))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private SimulatedMachine getStaleMachine(int shardId) {
-        return fixture.listReplicaMachines(shardId).stream()
-                .filter(machine -> machine != getLeaderMachine(shardId))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private List<SimulatedMachine> listLostMachines(int... shardIds) {
-        return IntStream.of(shardIds)
-                .boxed()
-                .flatMap(shardId -> fixture.listReplicaMachines(shardId).stream()
-                        .filter(machine -> machine != getStaleMachine(shardId)))
-                .toList();
-    }
-
-    private void createMailbox(String name, int shardId) {
-        fixture.await(fixture.getOperator()
-                .createMailbox(new MailboxSpec(
-                        name, getTarget(shardId), List.of(HandlerRuntime.defineGroup("check", "version 1")), null)));
-    }
-
-    private void moveMailbox(int shardId) {
-        fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), getTarget(shardId)));
-    }
-
-    /** A new client has no cached location. */
-    private int getShardId() {
-        ClusterClient client = fixture.cluster.addClient(Role.OPERATOR).operations();
-        return fixture.await(client.describeMailbox(NAME))
-                .orElseThrow()
-                .description()
-                .location()
-                .shardId();
-    }
-
-    private long countMailboxes() {
-        return fixture.getStatus().reports().stream()
-                .mapToLong(ShardReport::mailboxCount)
-                .sum();
-    }
-
-    private Target getTarget(int shardId) {
-        return Target.ofMachine(getLeaderMachine(shardId).getName());
-    }
-
-    private SimulatedMachine getLeaderMachine(int shardId) {
-        return fixture.cluster.findLeader(shardId).getNode().getMachine();
     }
 }

@@ -20,7 +20,7 @@ class DivergenceTest {
     private final List<ReplicaNode> members = List.of(first, second, third);
 
     @ParameterizedTest
-    @CsvSource({"2, 0", "5, 0", "9, 0", "2, 2", "9, 2"})
+    @CsvSource({"2, 0", "5, 0", "9, 0", "2, 2", "9, 2", "2000, 0", "2000, 2"})
     void allReplicasStopUntilTheOperatorKeepsOneHistory(int entryCount, int extraElectionCount) {
         members.forEach(ReplicaNode::kill);
         SimulatedDisk image = second.disk.copyAfterProcessCrash();

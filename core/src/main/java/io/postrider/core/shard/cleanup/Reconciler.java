@@ -44,6 +44,7 @@ public final class Reconciler {
     /** The entries of the current batch that must be compared again. */
     private final List<NamedLocation> unresolvedEntries = new ArrayList<>();
 
+    private final List<Long> unnamedMailboxIds = new ArrayList<>();
     private int pendingEntryCount;
 
     public enum Round {
@@ -64,9 +65,27 @@ public final class Reconciler {
         if (isIdle) {
             leadership.log.confirmLeadership(() -> {
                 createBatches();
-                sendNextBatch();
+                skipInstalledIds(round == Round.RECLAIM_NAMES ? ShardIds.CATALOG + 1 : ShardIds.FIRST_DATA_SHARD);
             });
         }
+    }
+
+    /** A directory whose clock is behind that of its lost history would assign ids that this shard does not install. */
+    private void skipInstalledIds(int directoryShardId) {
+        if (directoryShardId == ShardIds.FIRST_DATA_SHARD) {
+            sendNextBatch();
+            return;
+        }
+        leadership.callShard(
+                directoryShardId,
+                new DirectoryRequest.SkipMailboxIds(leadership.state.lastInstalledIds[directoryShardId]),
+                response -> {
+                    if (response instanceof Failure) {
+                        leadership.schedule(RETRY_DELAY_MS, () -> skipInstalledIds(directoryShardId));
+                    } else {
+                        skipInstalledIds(directoryShardId + 1);
+                    }
+                });
     }
 
     /** Includes departures, because their destination may have made its announcement before the arrival. */
@@ -92,7 +111,13 @@ public final class Reconciler {
         if (batches.isEmpty()) {
             List<Consumer<Response>> answered = List.copyOf(responders);
             responders.clear();
-            answered.forEach(responder -> responder.accept(Response.DONE));
+            Consumer<Response> respond = response -> answered.forEach(responder -> responder.accept(response));
+            if (round == Round.RESOLVE_CONFLICTS) {
+                leadership.propose(new Command.RecordUnnamed(List.copyOf(unnamedMailboxIds)), 0, respond);
+                unnamedMailboxIds.clear();
+            } else {
+                respond.accept(Response.DONE);
+            }
         } else {
             sendBatch(batches.remove());
         }
@@ -129,6 +154,7 @@ public final class Reconciler {
             if (leadership.log.hasAcceptedDataLoss() && !mayLackNames) {
                 discardCopy(copy);
             } else {
+                unnamedMailboxIds.add(copy.mailboxId());
                 finishEntry(null);
             }
         } else if (listed.shardId() == copy.shardId() || listed.equals(vacantLocations.get(copy.mailboxId()))) {
@@ -146,7 +172,16 @@ public final class Reconciler {
                     : DataResponse.Presence.TRANSIENT;
             switch (presence) {
                 case SERVED -> discardCopy(entry.location());
-                case TRANSIENT -> finishEntry(entry);
+                case TRANSIENT -> {
+                    // A move or a deletion may itself be waiting for this shard to resume.
+                    if (!leadership.state.recovery.isSuspended) {
+                        finishEntry(entry);
+                    } else if (response instanceof DataResponse.MailboxPresence answer && answer.hasLeft()) {
+                        discardCopy(entry.location());
+                    } else {
+                        finishEntry(null);
+                    }
+                }
                 case ABSENT -> {
                     vacantLocations.put(listed.mailboxId(), listed);
                     finishEntry(entry);

@@ -89,6 +89,13 @@ public final class ArrivalServer {
         });
     }
 
+    public void onRestoreReservation(DataRequest.RestoreReservation request, Consumer<Response> responder) {
+        leadership.propose(new Command.RestoreReservation(request), 0, response -> {
+            audit.request();
+            responder.accept(response);
+        });
+    }
+
     public void onChunk(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
         if (chunk.last()) {
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), response -> {

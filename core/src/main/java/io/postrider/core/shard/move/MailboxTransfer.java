@@ -40,6 +40,7 @@ final class MailboxTransfer {
     private final ArrayDeque<SentChunk> unconfirmed = new ArrayDeque<>();
     private Runnable onRoundCopied = () -> {};
     private @Nullable Consumer<Failure> onRefused;
+    private long streamId;
     private int nextChunkIndex;
     private long copiedOffset;
     private long copiedOutboxBytes;
@@ -63,6 +64,8 @@ final class MailboxTransfer {
         this.mailbox = mailbox;
         this.destinationShardId = destinationShardId;
         this.reservationId = reservationId;
+        // A forced recovery can repeat a term. The low bits count restarts.
+        streamId = ((long) leadership.state.recoveryCount << Integer.SIZE) + (leadership.term << Byte.SIZE);
         chunkBytes = leadership.context.settings().chunkBytes();
         lastProgressMs = leadership.getMonotonicMs();
     }
@@ -118,6 +121,15 @@ final class MailboxTransfer {
         mailbox.changeTracker = null;
     }
 
+    private void restartStream() {
+        streamId++;
+        nextChunkIndex = 0;
+        copiedOffset = 0;
+        parts.clear();
+        headerCodes.clear();
+        copyRemainder(onRoundCopied);
+    }
+
     private MailboxWriter captureChanges() {
         List<GroupCode> codes = new ArrayList<>();
         headerCodes.add(codes);
@@ -147,7 +159,7 @@ final class MailboxTransfer {
             SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
                     mailbox.id,
                     reservationId,
-                    leadership.term,
+                    streamId,
                     nextChunkIndex++,
                     onRefused == null && !hasUnsentData,
                     content,
@@ -181,16 +193,21 @@ final class MailboxTransfer {
 
     private void onResponse(SentChunk chunk, Response response) {
         chunk.call = null;
-        if (!(response instanceof DataResponse.Copied copied)) {
+        if (response instanceof Failure failure) {
             if (onRefused == null) {
                 chunk.call = leadership.schedule(RETRY_DELAY_MS, () -> send(chunk));
             } else {
-                onRefused.accept((Failure) response);
+                onRefused.accept(failure);
             }
-        } else if (copied.nextChunkIndex() >= 0) {
+        } else if (response instanceof DataResponse.Copied copied && copied.nextChunkIndex() >= 0) {
             onProgress(copied.nextChunkIndex());
+        } else if (onRefused == null && response instanceof DataResponse.ReservationLost) {
+            cancel();
+            new ReservationRestorer(
+                            leadership, mailbox, destinationShardId, reservationId, this::restartStream, onRoundCopied)
+                    .queryDirectory(null);
         } else if (onRefused == null) {
-            // The reservation of a departed mailbox ends only with its arrival.
+            // Unless it is lost, the reservation of a departed mailbox ends only with its arrival.
             cancel();
             onRoundCopied.run();
         } else {

@@ -127,12 +127,6 @@ public final class MoveDriver {
         cleanup.releaseDeparture(departure);
     }
 
-    /** A negative answer lets the directory remove the name, so it must come from current state. */
-    public void onQuery(DataRequest.QueryMailbox query, Consumer<Response> responder) {
-        leadership.log.confirmLeadership(() ->
-                responder.accept(new DataResponse.MailboxPresence(leadership.state.getPresence(query.mailboxId()))));
-    }
-
     /** A negative answer cancels the reservation, so it must come from state that is known to be current. */
     public void onQuery(DataRequest.QueryMove query, Consumer<Response> responder) {
         leadership.log.confirmLeadership(() -> {

@@ -23,15 +23,22 @@ final class ChannelOpening implements Cancellable {
     ChannelOpening(Leadership leadership, Mailbox source, String destination, long routeId) {
         this.destination = destination;
         this.routeId = routeId;
+        call = leadership.callMailbox(
+                destination,
+                0,
+                RequestId.NONE,
+                new Operation.OpenChannel(createIdentity(leadership, source, routeId)),
+                this::onResult);
+    }
+
+    static SenderIdentity createIdentity(Leadership leadership, Mailbox source, long routeId) {
         // The key must differ from those of earlier mailboxes with this name.
         long channelKey = source.id * 0x9e3779b97f4a7c15L + routeId;
-        SenderIdentity identity = new SenderIdentity(
+        return new SenderIdentity(
                 SenderIdentity.Kind.OUTBOX,
                 source.name,
                 channelKey,
                 leadership.context.node().site());
-        call = leadership.callMailbox(
-                destination, 0, RequestId.NONE, new Operation.OpenChannel(identity), this::onResult);
     }
 
     boolean isFor(Route route) {

@@ -31,7 +31,8 @@ final class ControlEffectRunner {
 
     /** {@code sequence} numbers the control effects of {@code source}. Reports null on success. */
     Cancellable runEffect(Mailbox source, Effect effect, long sequence, Consumer<@Nullable Failure> callback) {
-        RequestId requestId = new RequestId(-source.id, sequence * MAX_MOVE_ATTEMPTS);
+        RequestId requestId = new RequestId(
+                -source.id, (sequence + source.getOrCreateOutbox().getRequestOffset(sequence)) * MAX_MOVE_ATTEMPTS);
         ClusterAccess cluster = leadership.context.cluster();
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);

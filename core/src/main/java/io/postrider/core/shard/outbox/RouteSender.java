@@ -170,6 +170,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                 driver.awaitControl(mailbox, control, this);
             } else if (route.destinationId == 0) {
                 openChannel();
+            } else if (route.firstUncertainSequence != 0) {
+                queryLastSequence();
             } else {
                 if (channel == null) {
                     channel = leadership
@@ -193,16 +195,45 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         destination.send(((Effect.Send) entry.effect()).body());
     }
 
-    private void openChannel() {
-        long releasedCount = unsent.stream()
+    private long countReleasedEntries() {
+        return unsent.stream()
                 .takeWhile(mailbox.getOrCreateOutbox()::isReleased)
                 .count();
+    }
+
+    private void openChannel() {
+        long releasedCount = countReleasedEntries();
         awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
-            if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL) {
-                opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
-                        leadership.context.loop(), openRetryCount++, () -> complete.accept(this::openChannel)));
-            } else {
+            if (!retryIfTransient(failure, this::openChannel)) {
                 proposeFailure(releasedCount, failure);
+            }
+        });
+    }
+
+    private boolean retryIfTransient(Failure failure, Runnable step) {
+        boolean isTransient = failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL;
+        if (isTransient) {
+            opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
+                    leadership.context.loop(), openRetryCount++, () -> complete.accept(step)));
+        }
+        return isTransient;
+    }
+
+    /** After a forced recovery, the destination would take new sends for repeats of lost ones. */
+    private void queryLastSequence() {
+        Operation query = new Operation.GetChannel(ChannelOpening.createIdentity(leadership, mailbox, route.id));
+        opening = leadership.callMailbox(route.destination, route.destinationId, RequestId.NONE, query, (_, result) -> {
+            if (result instanceof OperationResult.ChannelState found && found.channelId() == route.channelId) {
+                leadership.propose(new Command.SkipLostSends(
+                        mailbox.id, mailbox.epoch, route.destination, route.id, found.lastSequence()));
+            } else if (!(result instanceof Failure failure && retryIfTransient(failure, this::queryLastSequence))) {
+                proposeFailure(
+                        Math.min(route.firstUncertainSequence - 1, sentSequence + countReleasedEntries()),
+                        new Failure(
+                                ErrorCode.SENDER_EXPIRED,
+                                "the channel to '" + route.destination
+                                        + "' has not survived a forced recovery; it may have accepted this message",
+                                true));
             }
         });
     }
@@ -212,7 +243,13 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         call.awaitResult((destinationId, result) -> {
             if (result instanceof OperationResult.ChannelState opened) {
                 leadership.propose(new Command.BindRoute(
-                        mailbox.id, mailbox.epoch, route.destination, route.id, destinationId, opened.channelId()));
+                        mailbox.id,
+                        mailbox.epoch,
+                        route.destination,
+                        route.id,
+                        destinationId,
+                        opened.channelId(),
+                        opened.lastSequence() > 0));
             } else {
                 onFailure.accept((Failure) result);
             }

@@ -231,7 +231,7 @@ public final class EntryBuffer {
             List<Command> commands = proposal.entry().commands();
             for (; predictedCommandCount < precedingCount + commands.size(); predictedCommandCount++) {
                 int index = predictedCommandCount - precedingCount;
-                Command predicted = Objects.requireNonNull(predictor).predictCommand(commands.get(index));
+                Command predicted = predictor == null ? null : predictor.predictCommand(commands.get(index));
                 if (predicted != null) {
                     commands.set(index, predicted);
                     hasPrediction = true;

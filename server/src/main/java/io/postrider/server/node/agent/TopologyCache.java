@@ -117,6 +117,11 @@ public final class TopologyCache {
 
     /** Answers a client. Whole copies are rate-limited, and the excess is redirected to other mirrors. */
     void serveClient(long afterVersion, Role role, Consumer<Response> responder) {
+        // Calls to a catalog whose machines are gone fail more slowly than a forced recovery chooses its replicas.
+        NodeInfo newerMirror = discovery.takeNewerMirror();
+        if (newerMirror != null) {
+            fetchFromNode(newerMirror, MIRROR_TIMEOUT_MS, () -> {});
+        }
         // The cost of a copy follows the size of the refreshed topology.
         refresh(() -> answerClient(afterVersion, role, responder));
     }
@@ -167,6 +172,7 @@ public final class TopologyCache {
             onResponse(response);
             if (response instanceof Failure) {
                 readLocalCatalog();
+
                 fetchFromMirror(MIRROR_TIMEOUT_MS, () -> callback.accept(false));
             } else {
                 hasFetched = true;
@@ -191,7 +197,10 @@ public final class TopologyCache {
                 : assignment.systemShards().stream()
                         .flatMap(shard -> shard.voters().stream())
                         .toList();
-        NodeInfo mirror = mirrors.get(loop.getRandom().nextInt(mirrors.size()));
+        fetchFromNode(mirrors.get(loop.getRandom().nextInt(mirrors.size())), timeoutMs, onDone);
+    }
+
+    private void fetchFromNode(NodeInfo mirror, int timeoutMs, Runnable onDone) {
         router.callNode(
                 mirror,
                 ShardIds.CATALOG,

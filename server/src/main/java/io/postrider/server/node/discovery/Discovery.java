@@ -57,6 +57,8 @@ public final class Discovery {
     /** An empty seed calls the other acceptors itself before it can found a cluster, so they rarely need to announce. */
     private static final int ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT = 16;
 
+    private static final int ROUNDS_PER_LEADERLESS_ANNOUNCEMENT = 8;
+
     private final List<NodeInfo> seeds;
     private final AddressBook addresses;
     private final TopologySource topology;
@@ -76,6 +78,9 @@ public final class Discovery {
     private final Map<Long, NodeInfo> silentNodes = new LinkedHashMap<>();
     private final Set<NodeInfo> calledNodes = new HashSet<>();
     private volatile @Nullable ClusterContact contact;
+    private @Nullable NodeInfo newestMirror;
+    private long newestTopologyVersion;
+    private boolean hasLeaderlessReplica;
     private boolean hostsCatalog;
     private boolean isAcceptor;
     private boolean hasReportedConflict;
@@ -127,6 +132,13 @@ public final class Discovery {
         sendDiscover(chooseRandom(seeds), List.of(), this::runRound);
     }
 
+    /** Returns a caller whose topology is newer than that of this node, once for each of its calls. */
+    public @Nullable NodeInfo takeNewerMirror() {
+        boolean isNewer = newestTopologyVersion > topology.getSnapshot().getVersion();
+        newestTopologyVersion = 0;
+        return isNewer ? newestMirror : null;
+    }
+
     public void setHostsCatalog(boolean isHosted) {
         hostsCatalog = isHosted;
     }
@@ -135,7 +147,8 @@ public final class Discovery {
     public void reportSilentNodes(List<NodeInfo> nodes) {
         loop.execute(() -> {
             nodes.forEach(node -> silentNodes.put(node.id(), node));
-            silentNodes.remove(self.info().id());
+            // A replica without a leader reports all members.
+            hasLeaderlessReplica |= silentNodes.remove(self.info().id()) != null;
         });
     }
 
@@ -158,6 +171,10 @@ public final class Discovery {
             claims.removeFirst();
         }
         addresses.offerAddress(sender);
+        if (request.topologyVersion() >= newestTopologyVersion) {
+            newestTopologyVersion = request.topologyVersion();
+            newestMirror = sender;
+        }
         learnContact(request.contact());
         if (contact == null) {
             formation.addCandidate(request.sender());
@@ -204,6 +221,11 @@ public final class Discovery {
         if (isSearching) {
             targets.add(chooseRandom(seeds));
         }
+        // A forced recovery must find this node, even through a seed that was down when it joined.
+        if (hasLeaderlessReplica && roundCount % ROUNDS_PER_LEADERLESS_ANNOUNCEMENT == 0) {
+            hasLeaderlessReplica = false;
+            targets.addAll(formation.getAcceptors());
+        }
         if (current == null) {
             formation.tryPropose();
         } else if (!silentIds.isEmpty() && lookupAge.getElapsedMs() >= lookupIntervalMs) {
@@ -238,27 +260,31 @@ public final class Discovery {
     }
 
     private void sendDiscover(NodeInfo node, List<Long> silentIds, Runnable onDone) {
-        caller.callNode(node, new ClusterRequest.Discover(self, contact, silentIds), response -> {
-            if (response instanceof ClusterResponse.Discovered discovered) {
-                seedSilence.restart();
-                isAcceptor |=
-                        discovered.addresses().getFirst().id() == self.info().id()
+        caller.callNode(
+                node,
+                new ClusterRequest.Discover(
+                        self, contact, silentIds, topology.getSnapshot().getVersion()),
+                response -> {
+                    if (response instanceof ClusterResponse.Discovered discovered) {
+                        seedSilence.restart();
+                        isAcceptor |= discovered.addresses().getFirst().id()
+                                        == self.info().id()
                                 && formation.getAcceptors().contains(node);
-                if (discovered.delayMs() == 0) {
-                    learnContact(discovered.contact());
-                } else if (!isDelayed) {
-                    isDelayed = true;
-                    loop.schedule(discovered.delayMs(), TimeUnit.MILLISECONDS, () -> resumeSearch(node));
-                }
-                discovered.addresses().forEach(addresses::offerAddress);
-            }
-            onDone.run();
-        });
+                        if (discovered.delayMs() == 0) {
+                            learnContact(discovered.contact());
+                        } else if (!isDelayed) {
+                            isDelayed = true;
+                            loop.schedule(discovered.delayMs(), TimeUnit.MILLISECONDS, () -> resumeSearch(node));
+                        }
+                        discovered.addresses().forEach(addresses::offerAddress);
+                    }
+                    onDone.run();
+                });
     }
 
     /** Asks {@code seed} again after the delay that it set. A cluster that it names is then joined at once. */
     private void resumeSearch(NodeInfo seed) {
-        caller.callNode(seed, new ClusterRequest.Discover(self, contact, List.of()), response -> {
+        caller.callNode(seed, new ClusterRequest.Discover(self, contact, List.of(), 0), response -> {
             isDelayed = false;
             if (response instanceof ClusterResponse.Discovered discovered) {
                 seedSilence.restart();

@@ -1,0 +1,66 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Mailbox;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
+
+/** Keeps a shard from using an identifier again that the history which a forced recovery has lost may have used. */
+final class RecoveryApplier {
+    private static final int RESERVATION_ID_BITS = 24;
+    private static final int CHANNEL_ID_MASK = (1 << 22) - 1;
+
+    private RecoveryApplier() {}
+
+    static void recordRecovery(ShardState state, int count) {
+        if (count <= state.recoveryCount) {
+            return;
+        }
+        state.recoveryCount = count;
+        for (long mailboxId : state.copyMailboxIds()) {
+            skipLostIdentifiers(state, Objects.requireNonNull(state.findForUpdate(mailboxId)));
+        }
+        if (state.getFormatVersion() >= 3) {
+            state.recovery.isSuspended = true;
+            discardReservations(state);
+        }
+    }
+
+    /** All shards return to the same moment, so only the identifiers that clients hold can repeat. */
+    static void recordRestore(ShardState state, Command.RecordRestore command) {
+        state.recovery.copyTimeMs = command.copyTimeMs();
+        for (long mailboxId : state.copyMailboxIds()) {
+            Mailbox mailbox = Objects.requireNonNull(state.findForUpdate(mailboxId));
+            mailbox.skipLostIdentifiers();
+            mailbox.lastChannelId += command.channelIdGap() & CHANNEL_ID_MASK;
+        }
+    }
+
+    static void skipLostIdentifiers(ShardState state, Mailbox mailbox) {
+        mailbox.skipLostIdentifiers();
+        if (state.getFormatVersion() >= 3) {
+            // The lost history may include a recovery too, which skipped the same fixed gap.
+            mailbox.lastChannelId += HashCommon.murmurHash3(state.recoveryCount) & CHANNEL_ID_MASK;
+            mailbox.getOrCreateOutbox().recordRecovery(state.recoveryCount);
+        }
+    }
+
+    static void recordUnnamedMailboxes(ShardState state, Command.RecordUnnamed command) {
+        state.recovery.unnamedMailboxIds.clear();
+        state.recovery.unnamedMailboxIds.addAll(command.mailboxIds());
+    }
+
+    /** A remaining reservation may lack chunks that its source will not send again. */
+    private static void discardReservations(ShardState state) {
+        for (Reservation reservation : state.reservations.values()) {
+            state.recovery.addLostReservations(
+                    reservation.header().id(), reservation.header().id());
+            reservation.mailbox().inbox.clear();
+        }
+        state.reservations.clear();
+        long lastLostId = Math.max(
+                state.lastReservationId + (1L << RESERVATION_ID_BITS),
+                (long) state.recoveryCount << RESERVATION_ID_BITS);
+        state.recovery.addLostReservations(state.lastReservationId + 1, lastLostId);
+        state.lastReservationId = lastLostId;
+    }
+}

@@ -1,0 +1,19 @@
+# A forced recovery overlooked the node with the longest log
+
+**Found by.** A tester (a model), on real processes.
+
+**Symptom.** The only remaining seed had been down while its replacement joined. `recover` continued from its old replicas, and
+the replacement never joined again.
+
+**Cause.** Without a catalog, `recover` asked only the nodes in the seed's cached topology. A catalog that had lost a join never
+learned of the node or its shards.
+
+**Fix.** A node with a leaderless replica announces itself to the seeds every few seconds, with the version of its topology. A
+seed fetches a newer one when a client asks, and `recover` restarts its stages if the topology grows. A replica whose shard a
+recovered catalog lacks has it listed again, with its nodes.
+
+**Failed attempt.** Fetching only after the call to the catalog had failed still chose the old replicas in the simulator.
+
+**Limits.** A node that reaches no seed is not found. If a shard that is listed again has no quorum, `recover` must be repeated.
+
+**Test.** `LostJoinTest`.
