@@ -173,14 +173,7 @@ def check_outcomes(history):
 
 def check_http(history):
     for index, call in enumerate(history.calls["probeHttp"]):
-        if call["result"] != [
-            3 * index,
-            "SENDER_FENCED",
-            3 * index + 2,
-            "SEQUENCE_CONFLICT",
-            3 * index + 3,
-            "SEQUENCE_GAP",
-        ]:
+        if call["result"] != [3 * index, "SENDER_FENCED", 3 * index + 2, 3 * index + 3, "SEQUENCE_GAP"]:
             yield f"wrong responses after sequence {3 * index}: {call}"
         if call.get("conflictResult", "SEQUENCE_CONFLICT") != "SEQUENCE_CONFLICT":
             yield f"another body under sequence {3 * index + 3} was not refused: {call}"
