@@ -61,7 +61,7 @@ class Subscription:
         result = pool.call_with_retry(
             "POST", "/v1/subscriptions", {"mailbox": mailbox, "name": name}, is_deduplicated=True
         )
-        self._key = {"mailbox": mailbox, "name": name, "mailboxId": result["mailboxId"]}
+        self._key = {"mailbox": mailbox, "name": name, "mailboxId": result["mailboxId"], "location": result["location"]}
         self._next_offset: int = result["nextOffset"]
         self._prefetch: _Prefetch | None = None
 
@@ -100,6 +100,7 @@ class Subscription:
         if page is None:
             query = {"fromOffset": self._next_offset, "waitMs": wait_ms, "timeoutMs": wait_ms + ATTEMPT_TIMEOUT_MS}
             page = self._pool.call_with_retry("GET", _MESSAGES_PATH, self._key | query)
+        self._key["location"] = page.get("location", self._key["location"])
         if len(page["messages"]) >= _MIN_PREFETCH_MESSAGE_COUNT:
             # The node converts the next page while the caller processes this one.
             with suppress(RuntimeError):  # Some interpreters start no thread after the main thread has returned.

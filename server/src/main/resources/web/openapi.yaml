@@ -132,6 +132,7 @@ paths:
         in: query
         description: Makes the request fail if the mailbox was deleted and created again.
         schema: { type: string }
+      - { name: location, in: query, description: The latest that a response had., schema: { type: string } }
       - name: sessionId
         in: query
         description: With requestSequence, identifies an open or delete, whose copies then have no further effect.
@@ -146,7 +147,9 @@ paths:
           description: The durable cursor.
           content:
             application/json:
-              schema: { type: object, properties: { mailboxId: { type: string }, nextOffset: { type: integer } } }
+              schema:
+                type: object
+                properties: { mailboxId: { type: string }, nextOffset: { type: integer }, location: { type: string } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteSubscription
@@ -174,6 +177,7 @@ paths:
                 type: object
                 properties:
                   nextOffset: { type: integer }
+                  location: { type: string, description: Replaces an outdated location of the request. }
                   messages:
                     type: array
                     items:
@@ -319,6 +323,7 @@ components:
         channel: { type: string, description: A handle that is valid on every node and across restarts. }
         lastSequence: { type: integer }
         generation: { type: integer }
+        location: { type: string }
         channelId: { type: string, description: Names the channel in queries. }
         clientId:
           {
@@ -339,6 +344,7 @@ components:
       required: [channel, firstSequence, bodies]
       properties:
         channel: { type: string }
+        location: { type: string, description: The latest that a response had. }
         firstSequence: { type: integer, minimum: 1 }
         bodies: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Value" } }
         clientId: { type: string, description: The client that answers queries for this channel. }
@@ -356,6 +362,7 @@ components:
       required: [lastSequence]
       properties:
         lastSequence: { type: integer, description: The last sequence that the mailbox has saved. }
+        location: { type: string, description: Replaces an outdated location of the request. }
         ignoredCount:
           type: integer
           description: The number of leading bodies whose sequences were saved before format 3. Absent if it is 0.

@@ -113,6 +113,10 @@ public final class Router implements ClusterAccess {
         return Optional.ofNullable(locator.getCachedLocation(mailbox)).map(MailboxLocation::shardId);
     }
 
+    public Locator getLocator() {
+        return locator;
+    }
+
     /** Records a membership that may be newer than the catalog's. */
     public void learnMembership(Membership membership) {
         shards.learnMembership(membership);

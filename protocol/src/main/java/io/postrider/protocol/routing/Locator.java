@@ -52,6 +52,14 @@ public final class Locator {
         }
     }
 
+    /** Caches a location that a client has remembered, unless the name is known to have another mailbox id. */
+    public void suggestLocation(String name, MailboxLocation location) {
+        MailboxLocation known = cache.get(name);
+        if (known == null || known.mailboxId() == location.mailboxId()) {
+            cacheLocation(name, location);
+        }
+    }
+
     /** Caches {@code location} even if a higher epoch is known. */
     void replaceCachedLocation(String name, MailboxLocation location) {
         cache.remove(name);

@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
@@ -33,6 +34,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     private final List<byte[]> bodies;
     private final @Nullable ClientId client;
     private final Map<Long, Silence> silences;
+    private final Supplier<String> locationUpdate;
     private long savedSequence;
     private long ignoredCount;
     private boolean partlySaved;
@@ -45,7 +47,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
      */
     record Saved(
             long lastSequence,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ignoredCount) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ignoredCount,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
 
     record Silence(int durationMs, long endMs) {}
 
@@ -57,7 +60,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
             long firstSequence,
             List<byte[]> bodies,
             @Nullable ClientId client,
-            Map<Long, Silence> silences) {
+            Map<Long, Silence> silences, Supplier<String> locationUpdate) {
         this.router = router;
         this.call = call;
         this.handle = handle;
@@ -66,6 +69,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
         this.bodies = bodies;
         this.client = client;
         this.silences = silences;
+        this.locationUpdate = locationUpdate;
     }
 
     void sendBodies() {
@@ -133,7 +137,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
         partlySaved = true;
         savedSequence = Math.max(savedSequence, sequence);
         if (sequence - firstSequence + 1 >= bodies.size()) {
-            call.complete(new Saved(savedSequence, ignoredCount));
+            call.complete(new Saved(savedSequence, ignoredCount, locationUpdate.get()));
         }
     }
 

@@ -14,8 +14,9 @@ import java.util.zip.CRC32C;
  * All that a node needs to continue a channel, so that no node keeps state for HTTP senders. The mailbox verifies it at each use.
  *
  * @param signature ignored; only handles of 0.5.0 have one
+ * @param location the {@link LocationHandles} text at the opening, or empty
  */
-record ChannelHandle(String mailbox, long mailboxId, int channelId, String sender, long generation, String signature) {
+record ChannelHandle(String mailbox, long mailboxId, int channelId, String sender, long generation, String signature, String location) {
     private static final int VERSION = 1;
     private static final Codec<ChannelHandle> CODEC = Codec.ofStored(ChannelHandle.class);
 

@@ -59,7 +59,7 @@ final class Routes {
         addRoute("POST", "/v1/clients/queries", Access.DEVICE, parameters -> clients.pollQueries(parameters)::join);
         addRoute("DELETE", "/v1/clients", Access.DEVICE, parameters -> clients.closeClient(parameters)::join);
 
-        SubscriptionEndpoints reading = new SubscriptionEndpoints(gateway);
+        SubscriptionEndpoints reading = new SubscriptionEndpoints(gateway, signer);
         addRoute("POST", "/v1/subscriptions", Access.DEVICE, parameters -> reading.openSubscription(parameters)::join);
         addRoute(
                 "DELETE",

@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
@@ -32,6 +33,7 @@ import java.util.function.LongConsumer;
 final class SendingEndpoints {
     private final Gateway gateway;
     private final ClientHandles clients;
+    private final LocationHandles locations;
     private final int maxRequestBytes;
 
     /** The highest generation that each directory shard has given to this node. Only the gateway's loop uses it. */
@@ -39,10 +41,11 @@ final class SendingEndpoints {
 
     record OpenedSender(long generation, int maxRequestBytes, boolean needsClose) {}
 
-    record OpenedChannel(String channel, long lastSequence, long generation, String channelId, String clientId) {}
+    record OpenedChannel(String channel, long lastSequence, long generation, String channelId, String clientId, String location) {}
 
     SendingEndpoints(Gateway gateway, TokenSigner signer, int maxRequestBytes) {
         this.gateway = gateway;
+        locations = new LocationHandles(signer, gateway.getRouter().getLocator());
         clients = new ClientHandles(signer);
         this.maxRequestBytes = maxRequestBytes;
     }
@@ -80,13 +83,13 @@ final class SendingEndpoints {
                 gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, (mailboxId, result) -> {
                     OperationResult.ChannelState state = (OperationResult.ChannelState) result;
                     ChannelHandle handle =
-                            new ChannelHandle(mailbox, mailboxId, state.channelId(), sender, generation, "");
+                            new ChannelHandle(mailbox, mailboxId, state.channelId(), sender, generation, "", locations.formatLocation(mailbox, mailboxId));
                     call.complete(new OpenedChannel(
                             handle.formatText(),
                             state.lastSequence(),
                             generation,
                             ClientEndpoints.formatChannelId(new ChannelKey(mailboxId, state.channelId())),
-                            createClientId(mailbox, principal)));
+                            createClientId(mailbox, principal), handle.location()));
                 });
             };
             if (givenGeneration == 0) {
@@ -117,19 +120,12 @@ final class SendingEndpoints {
         List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
         ClientId client = clients.parseOptionalClientId(parameters);
         Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
-        return gateway.runCall(
-                "sendMessages",
-                parameters.getCallOptions(),
-                call -> new AppendCall(
-                                gateway.getRouter(),
-                                call,
-                                handle,
-                                parameters.principal(),
-                                firstSequence,
-                                bodies,
-                                client,
-                                silences)
-                        .sendBodies());
+        String location = parameters.getText("location", "");
+        return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
+            locations.adoptLocation(handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
+            Supplier<String> update = () -> locations.formatUpdate(handle.mailbox(), handle.mailboxId(), location);
+            new AppendCall(gateway.getRouter(), call, handle, parameters.principal(), firstSequence, bodies, client, silences, update).sendBodies();
+        });
     }
 
     CompletableFuture<Object> closeChannel(Parameters parameters) {

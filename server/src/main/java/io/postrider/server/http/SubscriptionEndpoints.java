@@ -1,5 +1,8 @@
 package io.postrider.server.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.transport.TokenSigner;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
@@ -37,10 +40,11 @@ final class SubscriptionEndpoints {
     private static final long MIN_WAIT_MS = 20;
 
     private final Gateway gateway;
+    private final LocationHandles locations;
 
-    record Opened(String mailboxId, long nextOffset) {}
+    record Opened(String mailboxId, long nextOffset, String location) {}
 
-    record Page(List<JsonMessage> messages, long nextOffset) {}
+    record Page(List<JsonMessage> messages, long nextOffset, @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
 
     record JsonMessage(
             long offset,
@@ -49,10 +53,13 @@ final class SubscriptionEndpoints {
             long acceptedAtMs,
             @JsonRawValue String body) {}
 
-    private record Key(String mailbox, long mailboxId, String name) {}
+    private record Key(String mailbox, long mailboxId, String name, String location) {}
 
-    SubscriptionEndpoints(Gateway gateway) {
+    private record Polled(OperationResult.Messages page, String locationUpdate) {}
+
+    SubscriptionEndpoints(Gateway gateway, TokenSigner signer) {
         this.gateway = gateway;
+        locations = new LocationHandles(signer, gateway.getRouter().getLocator());
     }
 
     CompletableFuture<Object> openSubscription(Parameters parameters) {
@@ -73,20 +80,23 @@ final class SubscriptionEndpoints {
         CallOptions options = parameters.getCallOptions();
         long fromOffset = parameters.getInteger("fromOffset", 0, Parameters.MAX_INTEGER, 0);
         long waitMs = parameters.getInteger("waitMs", 0, options.timeoutMs() - 1, 0);
-        CompletableFuture<OperationResult.Messages> page = gateway.runCall(
+        CompletableFuture<Polled> page = gateway.runCall(
                 "poll", options, call -> startPoll(call, key, parameters.principal(), fromOffset, waitMs));
         return () -> convertPage(page.join());
     }
 
     private void startPoll(
-            Call<OperationResult.Messages> call, Key key, Principal principal, long fromOffset, long waitMs) {
+            Call<Polled> call, Key key, Principal principal, long fromOffset, long waitMs) {
+        locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
+        Consumer<OperationResult.Messages> complete = page -> call.complete(
+                new Polled(page, locations.formatUpdate(key.mailbox(), key.mailboxId(), key.location())));
         List<Cancellable> steps = new ArrayList<>();
         Consumer<Operation> execute = operation -> steps.add(gateway.getRouter()
                 .execute(key.mailbox(), key.mailboxId(), RequestId.NONE, operation, (_, result) -> {
                     switch (result) {
-                        case OperationResult.Messages messages -> call.complete(messages);
+                        case OperationResult.Messages messages -> complete.accept(messages);
                         case Failure failure -> call.finish(failure);
-                        default -> call.complete(new OperationResult.Messages(fromOffset, Slice.EMPTY));
+                        default -> complete.accept(new OperationResult.Messages(fromOffset, Slice.EMPTY));
                     }
                 }));
         execute.accept(DeviceAccess.bindOwner(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES), principal));
@@ -104,38 +114,32 @@ final class SubscriptionEndpoints {
         Key key = readKey(parameters);
         Operation operation = DeviceAccess.bindOwner(factory.apply(key.name()), parameters.principal());
         var clientRequest = SubscriptionChange.ClientRequest.parseOptional(parameters);
-        return gateway.runCall(
-                operation.getClass().getSimpleName(),
-                parameters.getCallOptions(),
-                call -> new SubscriptionChange(
-                                gateway,
-                                call,
-                                parameters,
-                                key.mailbox(),
-                                key.name(),
-                                operation,
-                                clientRequest,
-                                (mailboxId, result) -> call.complete(
-                                        result instanceof OperationResult.Messages cursor
-                                                ? new Opened(Long.toString(mailboxId), cursor.nextOffset())
-                                                : Map.of()))
-                        .startChange(key.mailboxId()));
+        return gateway.runCall(operation.getClass().getSimpleName(), parameters.getCallOptions(), call -> {
+            locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
+            ClusterAccess.OperationCallback onSuccess = (mailboxId, result) -> call.complete(
+                    result instanceof OperationResult.Messages cursor
+                            ? new Opened(Long.toString(mailboxId), cursor.nextOffset(), locations.formatLocation(key.mailbox(), mailboxId))
+                            : Map.of());
+            new SubscriptionChange(gateway, call, parameters, key.mailbox(), key.name(), operation, clientRequest, onSuccess)
+                    .startChange(key.mailboxId());
+        });
     }
 
     private Key readKey(Parameters parameters) {
         String mailbox = gateway.getName(parameters, "mailbox");
         Arguments.throwIfFailed(DeviceAccess.checkSubscribe(parameters.principal(), mailbox));
         return new Key(
-                mailbox, parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0), gateway.getName(parameters, "name"));
+                mailbox, parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0), gateway.getName(parameters, "name"), parameters.getText("location", ""));
     }
 
-    private static Page convertPage(OperationResult.Messages page) {
+    private static Page convertPage(Polled polled) {
+ OperationResult.Messages page = polled.page();
         List<JsonMessage> messages = new ArrayList<>();
         long jsonBytes = 0;
         for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {
             Message message = Message.readRecord(reader.readLong(), reader);
             if (jsonBytes >= PAGE_JSON_BYTES) {
-                return new Page(messages, message.offset());
+                return new Page(messages, message.offset(), polled.locationUpdate());
             }
             byte[] body = Reply.encodeJson(convertBody(message));
             jsonBytes += body.length;
@@ -146,7 +150,7 @@ final class SubscriptionEndpoints {
                     message.acceptedAtMs(),
                     new String(body, StandardCharsets.UTF_8)));
         }
-        return new Page(messages, page.nextOffset());
+        return new Page(messages, page.nextOffset(), polled.locationUpdate());
     }
 
     /** One body must not keep a reader from the others. */

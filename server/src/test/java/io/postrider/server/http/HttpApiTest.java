@@ -179,10 +179,10 @@ class HttpApiTest {
         ChannelHandle handle = ChannelHandle.parseText(
                 openChannel("http/owner").readField("/channel").asText());
         ChannelHandle altered = new ChannelHandle(
-                handle.mailbox(), handle.mailboxId(), 1, handle.sender(), handle.generation(), handle.signature());
+                handle.mailbox(), handle.mailboxId(), 1, handle.sender(), handle.generation(), handle.signature(), handle.location());
         assertError(sendBodies(0, altered.formatText(), 2, "2"), 410, "does not have this channel");
         ChannelHandle unsigned = new ChannelHandle(
-                handle.mailbox(), handle.mailboxId(), handle.channelId(), handle.sender(), handle.generation(), "");
+                handle.mailbox(), handle.mailboxId(), handle.channelId(), handle.sender(), handle.generation(), "", "");
         assertThat(sendBodies(0, unsigned.formatText(), 1, "1").text()).isEqualTo("{\"lastSequence\":1}");
     }
 

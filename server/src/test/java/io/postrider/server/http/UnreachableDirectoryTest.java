@@ -1,0 +1,130 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.runtime.Peer;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.server.http.TestCluster.Result;
+import io.postrider.transport.TokenSigner;
+import io.postrider.transport.Transport;
+import io.postrider.transport.TransportLoop;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Continues channels and subscriptions through a gateway that reaches no directory shard. */
+@ExtendWith(TestCluster.Resolver.class)
+class UnreachableDirectoryTest {
+    private static final String BODY = "{\"bodies\": [1]}";
+
+    private final TestCluster cluster;
+    private final Transport transport;
+    private final Gateway gateway;
+
+    private record PartialNetwork(Network network, Peer silentPeer) implements Network {
+        @Override
+        public Peer getPeer(NodeInfo node, int shardId) {
+            boolean isDirectory = shardId > ShardIds.CATALOG && shardId < ShardIds.FIRST_DATA_SHARD;
+            return isDirectory ? silentPeer : network.getPeer(node, shardId);
+        }
+
+        @Override
+        public void setReceiver(FrameType type, Receiver receiver) {
+            network.setReceiver(type, receiver);
+        }
+
+        @Override
+        public void addDisconnectListener(Consumer<Peer> listener) {
+            network.addDisconnectListener(listener);
+        }
+    }
+
+    private static final class SilentPeer implements Peer {
+        @Override
+        public void send(FrameType type, Slice... parts) {}
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public Role getRole() {
+            return Role.NODE;
+        }
+
+        @Override
+        public long getNodeId() {
+            return 0;
+        }
+    }
+
+    UnreachableDirectoryTest(TestCluster cluster) {
+        this.cluster = cluster;
+        transport = Transport.openClient(cluster.file, 1);
+        TransportLoop loop = transport.getLoop(0);
+        Network network = new PartialNetwork(loop, new SilentPeer());
+        gateway = CompletableFuture.supplyAsync(
+                        () -> new Gateway(Router.createForClient(loop, network, cluster.file.listSeedNodes()), cluster.file.limits()),
+                        loop::execute)
+                .join();
+    }
+
+    @AfterEach
+    void closeTransport() {
+        transport.close();
+    }
+
+    @Test
+    void handleLocatesItsMailbox() throws Exception {
+        cluster.client.createMailbox("cut/handle").join();
+        Result opened = sendRequest("POST /v1/channels?sender=rig&mailbox=cut/handle");
+        assertThat(sendMessage("?firstSequence=1&channel=" + opened.readField("/channel").asText())).isOne();
+    }
+
+    @Test
+    void responseUpdatesTheLocationAfterAMove() throws Exception {
+        cluster.client.createMailbox("cut/moved", Target.ofSite("site-0")).join();
+        Result opened = sendRequest("POST /v1/channels?sender=rig&mailbox=cut/moved");
+        cluster.client.moveMailbox(Selector.of("cut/moved"), Target.ofSite("site-1")).join();
+        String query = "?channel=" + opened.readField("/channel").asText() + "&location=";
+        Result saved = sendRequest("POST /v1/messages" + query + opened.readField("/location").asText() + "&firstSequence=1");
+        assertThat(sendMessage(query + saved.readField("/location").asText() + "&firstSequence=2")).isEqualTo(2);
+    }
+
+    @Test
+    void subscriptionContinuesAtItsLocation() throws Exception {
+        cluster.client.createMailbox("cut/read").join();
+        cluster.client.sendMessage("cut/read", 1).join();
+        String query = "?name=reader&mailbox=cut/read&waitMs=20000";
+        Result opened = sendRequest("POST /v1/subscriptions" + query);
+        Parameters parameters = createParameters(query + "&mailboxId=" + opened.readField("/mailboxId").asText()
+                + "&location=" + opened.readField("/location").asText());
+        SubscriptionEndpoints endpoints = new SubscriptionEndpoints(gateway, new TokenSigner(cluster.file));
+        assertThat(endpoints.pollMessages(parameters).get().messages()).hasSize(1);
+    }
+
+    private Result sendRequest(String requestLine) throws Exception {
+        return cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, BODY);
+    }
+
+    private long sendMessage(String query) throws Exception {
+        return new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0).sendMessages(createParameters(query)).join().lastSequence();
+    }
+
+    private static Parameters createParameters(String query) throws Exception {
+        return new Parameters(new QueryStringDecoder(query).parameters(), Reply.MAPPER.readTree(BODY), Principal.SHARED_DEVICE, () -> true);
+    }
+}
