@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
@@ -20,6 +19,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.sending.SendChannel;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Claims the sequences of one HTTP item and sends its bodies. It ends its call when the last is saved or the channel is refused. */
@@ -48,7 +48,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     record Saved(
             long lastSequence,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ignoredCount,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
 
     record Silence(int durationMs, long endMs) {}
 
@@ -60,7 +60,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
             long firstSequence,
             List<byte[]> bodies,
             @Nullable ClientId client,
-            Map<Long, Silence> silences, Supplier<String> locationUpdate) {
+            Map<Long, Silence> silences,
+            Supplier<String> locationUpdate) {
         this.router = router;
         this.call = call;
         this.handle = handle;

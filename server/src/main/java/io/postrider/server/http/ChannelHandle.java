@@ -16,7 +16,14 @@ import java.util.zip.CRC32C;
  * @param signature ignored; only handles of 0.5.0 have one
  * @param location the {@link LocationHandles} text at the opening, or empty
  */
-record ChannelHandle(String mailbox, long mailboxId, int channelId, String sender, long generation, String signature, String location) {
+record ChannelHandle(
+        String mailbox,
+        long mailboxId,
+        int channelId,
+        String sender,
+        long generation,
+        String signature,
+        String location) {
     private static final int VERSION = 1;
     private static final Codec<ChannelHandle> CODEC = Codec.ofStored(ChannelHandle.class);
 

@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Opens senders and channels, and appends messages. */
 final class SendingEndpoints {
@@ -41,7 +41,8 @@ final class SendingEndpoints {
 
     record OpenedSender(long generation, int maxRequestBytes, boolean needsClose) {}
 
-    record OpenedChannel(String channel, long lastSequence, long generation, String channelId, String clientId, String location) {}
+    record OpenedChannel(
+            String channel, long lastSequence, long generation, String channelId, String clientId, String location) {}
 
     SendingEndpoints(Gateway gateway, TokenSigner signer, int maxRequestBytes) {
         this.gateway = gateway;
@@ -82,14 +83,21 @@ final class SendingEndpoints {
                         List.of());
                 gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, (mailboxId, result) -> {
                     OperationResult.ChannelState state = (OperationResult.ChannelState) result;
-                    ChannelHandle handle =
-                            new ChannelHandle(mailbox, mailboxId, state.channelId(), sender, generation, "", locations.formatLocation(mailbox, mailboxId));
+                    ChannelHandle handle = new ChannelHandle(
+                            mailbox,
+                            mailboxId,
+                            state.channelId(),
+                            sender,
+                            generation,
+                            "",
+                            locations.formatLocation(mailbox, mailboxId));
                     call.complete(new OpenedChannel(
                             handle.formatText(),
                             state.lastSequence(),
                             generation,
                             ClientEndpoints.formatChannelId(new ChannelKey(mailboxId, state.channelId())),
-                            createClientId(mailbox, principal), handle.location()));
+                            createClientId(mailbox, principal),
+                            handle.location()));
                 });
             };
             if (givenGeneration == 0) {
@@ -122,9 +130,20 @@ final class SendingEndpoints {
         Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
         String location = parameters.getText("location", "");
         return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
-            locations.adoptLocation(handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
+            locations.adoptLocation(
+                    handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
             Supplier<String> update = () -> locations.formatUpdate(handle.mailbox(), handle.mailboxId(), location);
-            new AppendCall(gateway.getRouter(), call, handle, parameters.principal(), firstSequence, bodies, client, silences, update).sendBodies();
+            new AppendCall(
+                            gateway.getRouter(),
+                            call,
+                            handle,
+                            parameters.principal(),
+                            firstSequence,
+                            bodies,
+                            client,
+                            silences,
+                            update)
+                    .sendBodies();
         });
     }
 

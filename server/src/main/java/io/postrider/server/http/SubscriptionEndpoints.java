@@ -1,8 +1,6 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.transport.TokenSigner;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
@@ -14,12 +12,14 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.value.JsonValues;
+import io.postrider.transport.TokenSigner;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,10 @@ final class SubscriptionEndpoints {
 
     record Opened(String mailboxId, long nextOffset, String location) {}
 
-    record Page(List<JsonMessage> messages, long nextOffset, @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
+    record Page(
+            List<JsonMessage> messages,
+            long nextOffset,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
 
     record JsonMessage(
             long offset,
@@ -85,11 +88,10 @@ final class SubscriptionEndpoints {
         return () -> convertPage(page.join());
     }
 
-    private void startPoll(
-            Call<Polled> call, Key key, Principal principal, long fromOffset, long waitMs) {
+    private void startPoll(Call<Polled> call, Key key, Principal principal, long fromOffset, long waitMs) {
         locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
-        Consumer<OperationResult.Messages> complete = page -> call.complete(
-                new Polled(page, locations.formatUpdate(key.mailbox(), key.mailboxId(), key.location())));
+        Consumer<OperationResult.Messages> complete = page ->
+                call.complete(new Polled(page, locations.formatUpdate(key.mailbox(), key.mailboxId(), key.location())));
         List<Cancellable> steps = new ArrayList<>();
         Consumer<Operation> execute = operation -> steps.add(gateway.getRouter()
                 .execute(key.mailbox(), key.mailboxId(), RequestId.NONE, operation, (_, result) -> {
@@ -118,9 +120,13 @@ final class SubscriptionEndpoints {
             locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
             ClusterAccess.OperationCallback onSuccess = (mailboxId, result) -> call.complete(
                     result instanceof OperationResult.Messages cursor
-                            ? new Opened(Long.toString(mailboxId), cursor.nextOffset(), locations.formatLocation(key.mailbox(), mailboxId))
+                            ? new Opened(
+                                    Long.toString(mailboxId),
+                                    cursor.nextOffset(),
+                                    locations.formatLocation(key.mailbox(), mailboxId))
                             : Map.of());
-            new SubscriptionChange(gateway, call, parameters, key.mailbox(), key.name(), operation, clientRequest, onSuccess)
+            new SubscriptionChange(
+                            gateway, call, parameters, key.mailbox(), key.name(), operation, clientRequest, onSuccess)
                     .startChange(key.mailboxId());
         });
     }
@@ -129,11 +135,14 @@ final class SubscriptionEndpoints {
         String mailbox = gateway.getName(parameters, "mailbox");
         Arguments.throwIfFailed(DeviceAccess.checkSubscribe(parameters.principal(), mailbox));
         return new Key(
-                mailbox, parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0), gateway.getName(parameters, "name"), parameters.getText("location", ""));
+                mailbox,
+                parameters.getInteger("mailboxId", 1, Long.MAX_VALUE, 0),
+                gateway.getName(parameters, "name"),
+                parameters.getText("location", ""));
     }
 
     private static Page convertPage(Polled polled) {
- OperationResult.Messages page = polled.page();
+        OperationResult.Messages page = polled.page();
         List<JsonMessage> messages = new ArrayList<>();
         long jsonBytes = 0;
         for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {

@@ -179,7 +179,13 @@ class HttpApiTest {
         ChannelHandle handle = ChannelHandle.parseText(
                 openChannel("http/owner").readField("/channel").asText());
         ChannelHandle altered = new ChannelHandle(
-                handle.mailbox(), handle.mailboxId(), 1, handle.sender(), handle.generation(), handle.signature(), handle.location());
+                handle.mailbox(),
+                handle.mailboxId(),
+                1,
+                handle.sender(),
+                handle.generation(),
+                handle.signature(),
+                handle.location());
         assertError(sendBodies(0, altered.formatText(), 2, "2"), 410, "does not have this channel");
         ChannelHandle unsigned = new ChannelHandle(
                 handle.mailbox(), handle.mailboxId(), handle.channelId(), handle.sender(), handle.generation(), "", "");
@@ -190,7 +196,9 @@ class HttpApiTest {
     void unallocatedGenerationFencesNothing() throws Exception {
         cluster.client.createMailbox("http/generation").join();
         assertError(
-                callAsDevice("POST /v1/channels?sender=rig&mailbox=http/generation&generation=1799429000000", ""),
+                callAsDevice(
+                        "POST /v1/channels?sender=rig&mailbox=http/generation&generation=" + Parameters.MAX_INTEGER,
+                        ""),
                 400,
                 "was not allocated");
         assertThat(openChannel("http/generation").status()).isEqualTo(200);

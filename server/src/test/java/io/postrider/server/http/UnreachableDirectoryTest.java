@@ -2,6 +2,7 @@ package io.postrider.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -17,7 +18,6 @@ import io.postrider.server.http.TestCluster.Result;
 import io.postrider.transport.TokenSigner;
 import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -77,7 +77,9 @@ class UnreachableDirectoryTest {
         TransportLoop loop = transport.getLoop(0);
         Network network = new PartialNetwork(loop, new SilentPeer());
         gateway = CompletableFuture.supplyAsync(
-                        () -> new Gateway(Router.createForClient(loop, network, cluster.file.listSeedNodes()), cluster.file.limits()),
+                        () -> new Gateway(
+                                Router.createForClient(loop, network, cluster.file.listSeedNodes()),
+                                cluster.file.limits()),
                         loop::execute)
                 .join();
     }
@@ -91,17 +93,23 @@ class UnreachableDirectoryTest {
     void handleLocatesItsMailbox() throws Exception {
         cluster.client.createMailbox("cut/handle").join();
         Result opened = sendRequest("POST /v1/channels?sender=rig&mailbox=cut/handle");
-        assertThat(sendMessage("?firstSequence=1&channel=" + opened.readField("/channel").asText())).isOne();
+        assertThat(sendMessage("?firstSequence=1&channel="
+                        + opened.readField("/channel").asText()))
+                .isOne();
     }
 
     @Test
     void responseUpdatesTheLocationAfterAMove() throws Exception {
         cluster.client.createMailbox("cut/moved", Target.ofSite("site-0")).join();
         Result opened = sendRequest("POST /v1/channels?sender=rig&mailbox=cut/moved");
-        cluster.client.moveMailbox(Selector.of("cut/moved"), Target.ofSite("site-1")).join();
+        cluster.client
+                .moveMailbox(Selector.of("cut/moved"), Target.ofSite("site-1"))
+                .join();
         String query = "?channel=" + opened.readField("/channel").asText() + "&location=";
-        Result saved = sendRequest("POST /v1/messages" + query + opened.readField("/location").asText() + "&firstSequence=1");
-        assertThat(sendMessage(query + saved.readField("/location").asText() + "&firstSequence=2")).isEqualTo(2);
+        Result saved = sendRequest(
+                "POST /v1/messages" + query + opened.readField("/location").asText() + "&firstSequence=1");
+        assertThat(sendMessage(query + saved.readField("/location").asText() + "&firstSequence=2"))
+                .isEqualTo(2);
     }
 
     @Test
@@ -110,8 +118,9 @@ class UnreachableDirectoryTest {
         cluster.client.sendMessage("cut/read", 1).join();
         String query = "?name=reader&mailbox=cut/read&waitMs=20000";
         Result opened = sendRequest("POST /v1/subscriptions" + query);
-        Parameters parameters = createParameters(query + "&mailboxId=" + opened.readField("/mailboxId").asText()
-                + "&location=" + opened.readField("/location").asText());
+        Parameters parameters = createParameters(
+                query + "&mailboxId=" + opened.readField("/mailboxId").asText() + "&location="
+                        + opened.readField("/location").asText());
         SubscriptionEndpoints endpoints = new SubscriptionEndpoints(gateway, new TokenSigner(cluster.file));
         assertThat(endpoints.pollMessages(parameters).get().messages()).hasSize(1);
     }
@@ -121,10 +130,17 @@ class UnreachableDirectoryTest {
     }
 
     private long sendMessage(String query) throws Exception {
-        return new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0).sendMessages(createParameters(query)).join().lastSequence();
+        return new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0)
+                .sendMessages(createParameters(query))
+                .join()
+                .lastSequence();
     }
 
     private static Parameters createParameters(String query) throws Exception {
-        return new Parameters(new QueryStringDecoder(query).parameters(), Reply.MAPPER.readTree(BODY), Principal.SHARED_DEVICE, () -> true);
+        return new Parameters(
+                new QueryStringDecoder(query).parameters(),
+                Reply.MAPPER.readTree(BODY),
+                Principal.SHARED_DEVICE,
+                () -> true);
     }
 }
