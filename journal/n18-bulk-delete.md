@@ -9,4 +9,5 @@
 | Test | `IncompleteOperationTest.failedBulkDeleteKeepsTheLaterStages` and `vetoedBulkDeleteKeepsTheLaterStages` |
 | Cost | An idle chain takes one stage per mailbox. One suspended group keeps all selected mailboxes. |
 
-The order alone is not enough: a group that fails at its first message has no route yet.
+The order alone is not enough: a group that fails at its first message has no route yet. Another tester found that a destination with `onDetach`
+went before its suspended source (N93). The same wait prevents that.

@@ -76,6 +76,12 @@ public final class Diagnostics {
         deadLetterBytesByGroup.mergeLong(letter.group(), measureDeadLetter(letter), Long::sum);
     }
 
+    public void markSendsInDoubt() {
+        deadLetters.replaceAll(letter -> letter.isEffect() && letter.record() != null
+                ? new DeadLetter(letter.id(), letter.group(), letter.subject(), letter.record(), letter.error(), true)
+                : letter);
+    }
+
     /** Removes {@code letters}, which must be among the dead letters. */
     public void removeDeadLetters(List<DeadLetter> letters) {
         Set<Long> ids = letters.stream().map(DeadLetter::id).collect(Collectors.toSet());

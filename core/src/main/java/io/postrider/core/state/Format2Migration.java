@@ -25,5 +25,9 @@ final class Format2Migration {
         state.prepareUpdate(mailbox);
         mailbox.formatVersion = 3;
         RetentionRepair.repairMailbox(state, mailbox);
+        if (mailbox.diagnostics != null && (mailbox.specHash == 0 || !mailbox.possibleSpecHashes.isEmpty())) {
+            // Format 1 did not record whether a deleted destination may have accepted a send.
+            mailbox.diagnostics.markSendsInDoubt();
+        }
     }
 }

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delete or detach that fails can be repaired without a loss, and a wait covers a mailbox's effects on itself. */
@@ -37,9 +38,13 @@ class IncompleteOperationTest {
 
     /** With a failure at offset 0, nothing is known of the destinations of the suspended stage. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void failedBulkDeleteKeepsTheLaterStages(int failingOffset) {
+    @CsvSource({"0, false", "2, false", "2, true"})
+    void failedBulkDeleteKeepsTheLaterStages(int failingOffset, boolean hasDetachHandler) {
         List<MailboxHistory> stages = createPipeline(failingOffset);
+        if (hasDetachHandler) {
+            cluster.await(
+                    operator.attachGroup(Selector.of("stage/2"), HandlerRuntime.defineGroup("total", "version 1")));
+        }
 
         scenario.assertFailure(
                 operator.deleteMailbox(Selector.of("stage/*"), false), ErrorCode.GROUP_SUSPENDED, "stage/1");
