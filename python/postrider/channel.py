@@ -41,18 +41,29 @@ class Channel:
         self.max_run_length = BATCH_BYTES
         self._in_doubt_sequence = 0
         self._send_time = -math.inf
+        self._stalled_at_send = 0.0
+        # The application's wait for this channel since its last message.
+        self.own_stall_seconds = 0.0
         # The sender's blocked time at the last message, or when timers last finished waiting for it.
         self._covered_blocked_seconds = math.inf
         self._timer_wait_start_time = math.inf
         # The index of the message that ended each, the duration and the end.
         self._silences: list[tuple[int, float, float]] = []
 
-    def add_body(self, text: str, stall_time: float, blocked_seconds: float) -> None:
-        """`stall_time` is when the application last waited for the cluster, which is no silence of its own."""
+    def add_body(self, text: str, stalled_seconds: float, blocked_seconds: float) -> None:
+        """`stalled_seconds` is the application's total wait for the cluster, which is no silence of its own."""
         now = time.monotonic()
         if now - self._send_time >= _MIN_SILENCE_SECONDS and len(self._silences) < _MAX_SILENCE_COUNT:
-            duration = min(now - max(self._send_time, stall_time), _MAX_SILENCE_SECONDS)
-            self._silences.append((self.acknowledged_count + len(self.bodies), duration, now))
+            duration = min(
+                max(0, now - self._send_time - (stalled_seconds - self._stalled_at_send)), _MAX_SILENCE_SECONDS
+            )
+            # Without the waits for other mailboxes, the application might have sent that much earlier.
+            delay = (
+                stalled_seconds - self._stalled_at_send - self.own_stall_seconds if self._send_time > -math.inf else 0
+            )
+            self._silences.append((self.acknowledged_count + len(self.bodies), duration, now - max(0, delay)))
+        self._stalled_at_send = stalled_seconds
+        self.own_stall_seconds = 0.0
         self._send_time = now
         self._covered_blocked_seconds = blocked_seconds
         self.bodies.append(text)

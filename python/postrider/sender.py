@@ -52,6 +52,7 @@ class Sender:
         self._is_closing = False
         self._is_closed = False
         self._stall_time = -math.inf
+        self._stalled_seconds = 0.0
         self._blocked_seconds = 0.0
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
@@ -139,7 +140,7 @@ class Sender:
                 )
                 self._check_open()
             self._schedule_channel(channel)
-            channel.add_body(text, self._stall_time, self._blocked_seconds)
+            channel.add_body(text, self._stalled_seconds, self._blocked_seconds)
         return True
 
     def _check_process(self) -> None:
@@ -222,9 +223,12 @@ class Sender:
             # A late wake-up follows a pause of this process, which is a silence.
             now = time.monotonic()
             if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
+                elapsed_seconds = now - max(self._stall_time, wait_time)
+                self._stalled_seconds += elapsed_seconds
+                channel.own_stall_seconds += elapsed_seconds
                 # Two clients whose messages wait for timers would otherwise wait for each other.
                 if not channel.is_deferred():
-                    self._blocked_seconds += now - max(self._stall_time, wait_time)
+                    self._blocked_seconds += elapsed_seconds
                 self._stall_time = now
         return None
 

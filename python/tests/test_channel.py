@@ -1,6 +1,6 @@
 """Tests of a channel's answers to the queries of timers."""
 
-import math
+import json
 import unittest
 from unittest import mock
 
@@ -8,13 +8,22 @@ from postrider.channel import OPEN_SEQUENCE, Channel
 
 
 class ChannelTest(unittest.TestCase):
+    def test_short_stall_does_not_hide_a_long_silence(self) -> None:
+        channel = Channel("rig")
+        with mock.patch("time.monotonic", return_value=0) as get_time:
+            channel.add_body("1", stalled_seconds=3, blocked_seconds=0)
+            get_time.return_value = 4
+            channel.add_body("2", stalled_seconds=3.5, blocked_seconds=0)
+        silence = json.loads(channel.format_item(channel.bodies, 4))["silences"][-1]
+        self.assertEqual(silence, {"sequence": 2, "durationMs": 3500, "ageMs": 500})
+
     def test_timers_wait_for_as_long_as_the_application_was_blocked(self) -> None:
         channel = Channel("rig")
         with mock.patch("time.monotonic", return_value=0) as get_time:
-            channel.add_body("1", -math.inf, blocked_seconds=2)
+            channel.add_body("1", 0, blocked_seconds=2)
             for now, expected in [(10, OPEN_SEQUENCE), (14, OPEN_SEQUENCE), (15, 1), (16, 1)]:
                 get_time.return_value = now
                 self.assertEqual(channel.report_sequence(total_blocked_seconds=7), expected)
             self.assertEqual(channel.report_sequence(total_blocked_seconds=8), OPEN_SEQUENCE)
-            channel.add_body("2", -math.inf, blocked_seconds=8)
+            channel.add_body("2", 0, blocked_seconds=8)
             self.assertEqual(channel.report_sequence(total_blocked_seconds=9), 2)

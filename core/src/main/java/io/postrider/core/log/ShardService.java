@@ -30,6 +30,9 @@ public interface ShardService extends StateMachine {
     /** Tells the leader that it will transfer its leadership in {@link #HANDOVER_MS}. */
     default void prepareHandover() {}
 
+    /** Lets a follower that has only seen old entries learn the time before it takes over. Called on the leader. */
+    default void logClock() {}
+
     /** Describes what a forced recovery has left to the operator. */
     default List<String> listProblems() {
         return List.of();

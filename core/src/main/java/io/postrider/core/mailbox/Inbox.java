@@ -196,7 +196,7 @@ public class Inbox {
     }
 
     public Event readEvent(long offset) {
-        return Event.parse(readRecord(offset));
+        return Event.parse(store.copyHeader(getReference(offset)));
     }
 
     /** Releases the events below {@code offset}. An offset past the end leaves the inbox empty at that offset. */

@@ -35,6 +35,7 @@ public final class LiveTimers {
     private final List<Entry> changedEntries = new ArrayList<>(1);
 
     private long expirationTimeMs;
+    private long requestedTickMs = Long.MAX_VALUE;
 
     // The silence in which repeating timers expire once per period, however late.
     private long silenceStartMs;
@@ -88,6 +89,16 @@ public final class LiveTimers {
             count += unsortedEntries.get(index).isSet ? 1 : 0;
         }
         return count;
+    }
+
+    /** Asks for a tick as if a timer were due at {@code dueMs}. */
+    public void requestTick(long dueMs) {
+        requestedTickMs = requestedTickMs < proposedTickMs ? dueMs : Math.min(requestedTickMs, dueMs);
+    }
+
+    /** Returns the earliest time that needs a tick and has none, or {@link Long#MAX_VALUE}. */
+    public long findUncoveredMs() {
+        return Math.min(findDueMs(proposedTickMs), requestedTickMs < proposedTickMs ? Long.MAX_VALUE : requestedTickMs);
     }
 
     /** Returns the earliest due time that is at least {@code fromMs}, or {@link Long#MAX_VALUE}. */

@@ -133,6 +133,15 @@ public final class MessageStore {
         return reference >= 0;
     }
 
+    /** Returns the record without its body. */
+    byte[] copyHeader(long reference) {
+        ByteBuffer buffer = getBuffer(reference);
+        int position = getPosition(reference);
+        byte[] header = new byte[EventRecord.HEADER_BYTES + buffer.getChar(position + EventRecord.SENDER_LENGTH)];
+        buffer.get(position, header);
+        return header;
+    }
+
     public void copyRecord(long reference, ByteWriter destination) {
         int length = getLength(reference);
         int position = destination.reserve(length);

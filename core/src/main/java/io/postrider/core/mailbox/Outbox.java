@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -122,7 +123,7 @@ public final class Outbox {
     public Route getOrCreateRoute(String destination) {
         Route route = findRoute(destination);
         if (route == null) {
-            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0, 0));
+            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0, 0, List.of()));
             routes.put(destination, route);
         }
         return route;
@@ -189,6 +190,7 @@ public final class Outbox {
 
     /** Makes the route open a new channel for its remaining entries. */
     public void resetRoute(Route route) {
+        route.clearSilences();
         route.id = ++routeCount;
         route.destinationId = 0;
         route.channelId = 0;

@@ -17,6 +17,9 @@ public final class RelayedSilences {
     /** The messages that have been found in the inbox. A failed prediction can change their offsets. */
     private final TreeMap<Long, MessageKey> messagesByOffset = new TreeMap<>();
 
+    /** The last task with sends. */
+    private long lastTaskOffset = -1;
+
     private record MessageKey(String sender, long sequence) {}
 
     public RelayedSilences(Mailbox relay) {
@@ -57,6 +60,8 @@ public final class RelayedSilences {
      * silence of an earlier task. Returns null while another group may still send for an earlier message.
      */
     public @Nullable Silence takeSilence(long offset, boolean hasOneSender) {
+        removeForwardedSilences(Math.min(offset, lastTaskOffset + 1));
+        lastTaskOffset = offset;
         Silence earlier = removeForwardedSilences(offset);
         Silence silence = findSilence(offset);
         if (silence != null && findForwardedOffset() >= offset) {

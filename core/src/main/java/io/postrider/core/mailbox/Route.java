@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public final class Route {
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
-    /** The silences of senders upstream, by the sequence of the send that ends each, on the mailbox's clock. Not replicated. */
+    /** The silences of senders upstream, by the sequence of the send that ends each, on the mailbox's clock. */
     private @Nullable TreeMap<Long, Silence> silences;
 
     /** The stored form, without the entries. */
@@ -37,7 +38,8 @@ public final class Route {
             int channelId,
             long deliveredSequence,
             int idleMinutes,
-            long firstUncertainSequence) {}
+            long firstUncertainSequence,
+            List<Silence> silences) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -46,6 +48,7 @@ public final class Route {
         channelId = image.channelId();
         deliveredSequence = image.deliveredSequence();
         idleMinutes = image.idleMinutes();
+        image.silences().forEach(this::addSilence);
         firstUncertainSequence = image.firstUncertainSequence();
     }
 
@@ -59,7 +62,7 @@ public final class Route {
         return silences == null ? null : silences.get(sequence);
     }
 
-    public void clearSilences() {
+    void clearSilences() {
         silences = null;
     }
 
@@ -79,6 +82,15 @@ public final class Route {
 
     Image toImage() {
         return new Image(
-                destination, id, destinationId, channelId, deliveredSequence, idleMinutes, firstUncertainSequence);
+                destination,
+                id,
+                destinationId,
+                channelId,
+                deliveredSequence,
+                idleMinutes,
+                firstUncertainSequence,
+                silences == null
+                        ? List.of()
+                        : List.copyOf(silences.tailMap(deliveredSequence, false).values()));
     }
 }

@@ -180,6 +180,13 @@ public final class DataShard implements ShardService {
     }
 
     @Override
+    public void logClock() {
+        if (leadership != null) {
+            leadership.clock.logClock();
+        }
+    }
+
+    @Override
     public SnapshotSource beginSnapshot() {
         return new SnapshotWriter(state, context.settings().chunkBytes());
     }

@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.RunTime;
+import io.postrider.core.mailbox.Silence;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.mailbox.TimerUsage;
@@ -252,6 +253,11 @@ public sealed interface Command {
     @Tag(43)
     record BypassRoute(
             long mailboxId, long epoch, String destination, long routeId, long destinationId, List<String> successors)
+            implements OutboxCommand {}
+
+    /** Marks a send of the commit that follows as the end of a silence, whose time is on the mailbox's clock. */
+    @Tag(142)
+    record RecordSilence(long mailboxId, long epoch, String destination, long routeId, Silence silence)
             implements OutboxCommand {}
 
     /** Lets a control effect pass those that wait for the sends of other groups. */

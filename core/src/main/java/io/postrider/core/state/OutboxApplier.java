@@ -45,6 +45,8 @@ final class OutboxApplier {
                         state.listener.onRouteReset(mailbox, route);
                     }
                 });
+            case Command.RecordSilence ended ->
+                updateRoute(outbox, ended.destination(), ended.routeId(), route -> route.addSilence(ended.silence()));
             case Command.ConfirmSends confirm ->
                 updateRoute(outbox, confirm.destination(), confirm.routeId(), route -> {
                     while (route.deliveredSequence < confirm.sequence()) {

@@ -1,6 +1,7 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
@@ -14,9 +15,12 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** P3 for timers: a committed timer expires once, not early, and not after it was cancelled or set again. */
@@ -27,6 +31,9 @@ final class TimerChecker extends Checker {
 
     private final Map<MessageKey, Acceptance> acceptances = new HashMap<>();
     private final Map<RunKey, Long> firstRunTimesMs = new HashMap<>();
+    /** The messages whose start is in the log. */
+    private final Set<LoggedRun> loggedRuns = new HashSet<>();
+
     private int shardId;
     private long term;
 
@@ -38,6 +45,8 @@ final class TimerChecker extends Checker {
                     run.getInvocation().definition().name(), ByteBuffer.wrap(message.body()), message.offset());
         }
     }
+
+    private record LoggedRun(long mailboxId, long offset) {}
 
     private record Acceptance(int shardId, long term, long sendTimeMs) {}
 
@@ -53,6 +62,12 @@ final class TimerChecker extends Checker {
     public void onCommandCommitted(int commandShardId, long commandTerm, Command command) {
         shardId = commandShardId;
         term = commandTerm;
+        if (command instanceof Command.RecordRunTimes times) {
+            times.ranges()
+                    .forEach(range -> LongStream.range(range.firstOffset(), range.endOffset())
+                            .forEach(offset ->
+                                    loggedRuns.add(new LoggedRun(times.run().mailboxId(), offset))));
+        }
     }
 
     @Override
@@ -72,7 +87,7 @@ final class TimerChecker extends Checker {
 
     /**
      * A run that only changes timers counts from the first run of its message, or from that message's proposal if it preceded a
-     * change of leader.
+     * change of leader, or waited in a backlog and has a logged start.
      */
     private long findStartMs(GroupHistory group, Run run) {
         ReceivedMessage message = run.getInvocation().message();
@@ -83,9 +98,14 @@ final class TimerChecker extends Checker {
             return run.getStartMs();
         }
         Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
-        return acceptance != null && acceptance.shardId() == shardId && acceptance.term() < term
+        long firstRunMs = firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
+        boolean mayPrecedeSilence = acceptance != null
+                && firstRunMs - acceptance.sendTimeMs() > ShardClock.TOLERATED_DELAY_MS
+                && loggedRuns.contains(new LoggedRun(group.mailbox.state.id, message.offset()));
+        return acceptance != null
+                        && (mayPrecedeSilence || (acceptance.shardId() == shardId && acceptance.term() < term))
                 ? acceptance.sendTimeMs()
-                : firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
+                : firstRunMs;
     }
 
     @Override

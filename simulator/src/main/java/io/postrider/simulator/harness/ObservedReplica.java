@@ -199,6 +199,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public void logClock() {
+        service.logClock();
+    }
+
+    @Override
     public void prepareHandover() {
         service.prepareHandover();
     }

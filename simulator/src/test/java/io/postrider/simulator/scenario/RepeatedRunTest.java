@@ -10,10 +10,10 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.simulator.engine.HandlerRuntime;
-import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run that is repeated sets its timers as its first execution did. */
 class RepeatedRunTest {
@@ -116,6 +117,32 @@ class RepeatedRunTest {
     }
 
     @Test
+    void returnOfLeadershipLosesNoTime() {
+        checkTimerAfterRestart(List.of(scenario.getMachine(0)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K14", withExceptions = AssertionError.class)
+    void restartOfAllNodesLosesNoTime() {
+        checkTimerAfterRestart(scenario.cluster.getMachines());
+    }
+
+    private void checkTimerAfterRestart(List<SimulatedMachine> machines) {
+        List<Handler> handlers = new ArrayList<>();
+        scenario.cluster
+                .getHandlers()
+                .addRunListener(run -> handlers.add(run.getInvocation().handler()));
+        long dueMs = scheduler.getNowMs() + 60_000;
+        sendOtherMessage(run -> run.emitEffect(new Effect.SetTimer("deadline", 60_000, false)));
+        scenario.waitUntilHandled("rig");
+        machines.forEach(SimulatedMachine::kill);
+        scheduler.runFor(4000);
+        scenario.cluster.removeFaults();
+        scheduler.runFor(dueMs + 200 - scheduler.getNowMs());
+        assertThat(handlers).contains(Handler.TIMER);
+    }
+
+    @Test
     void subscriptionRetainsNoTicks() {
         var subscription = scenario.cluster.await(scenario.operator.openSubscription("rig", "reader"));
         scenario.cluster.getHandlers().setBehavior(run -> {
@@ -141,12 +168,7 @@ class RepeatedRunTest {
     }
 
     private void sendOtherMessage(Consumer<Run> handler) {
-        oracle.runHook = run -> {
-            ReceivedMessage message = run.getInvocation().message();
-            if (message != null && message.sender().equals("other")) {
-                handler.accept(run);
-            }
-        };
+        oracle.setSenderHook("other", handler);
         scenario.sendMessages(otherStream, 1);
     }
 

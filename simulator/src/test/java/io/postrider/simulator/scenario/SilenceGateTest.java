@@ -20,6 +20,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While timers wait, only a message that would hide a silence waits with them. */
 class SilenceGateTest {
@@ -68,16 +69,20 @@ class SilenceGateTest {
     }
 
     @Test
-    void deadClientDoesNotStopSendersThatShareATimer() {
+    void deadClientDoesNotHideTheSilenceOfSendersThatShareATimer() {
         setTimerNames(_ -> "silence");
         sendMessages(first, second, deadSender.getStream("rig"));
         deadSender.client.kill();
-
-        for (SendStream stream : List.of(first, second, first, second)) {
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(first);
+        assertThat(scheduler.runUntil(() -> first.getUnansweredCount() == 0, 6000))
+                .isTrue();
+        for (SendStream stream : List.of(second, first, second)) {
             scheduler.runFor(SILENCE_MS);
             sendMessages(stream);
             assertThat(stream.getUnansweredCount()).isZero();
         }
+        assertThat(expirationCount).isEqualTo(4);
         scenario.finishAndCheck();
     }
 
@@ -98,6 +103,18 @@ class SilenceGateTest {
 
         assertThat(expirationCount).isEqualTo(2);
         scenario.finishAndCheck();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
+    void firstResetDoesNotHideASilence() {
+        setTimerNames(message -> String.valueOf(message.sequence() % 4));
+        sendMessages(first, first, first, first);
+        pauseCluster();
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(first);
+        scenario.finishAndCheck();
+        assertThat(expirationCount).isEqualTo(5);
     }
 
     @Test

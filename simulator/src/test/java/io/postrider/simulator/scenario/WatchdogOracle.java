@@ -95,6 +95,15 @@ final class WatchdogOracle {
         return device;
     }
 
+    void setSenderHook(String sender, Consumer<Run> hook) {
+        runHook = run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && message.sender().equals(sender)) {
+                hook.accept(run);
+            }
+        };
+    }
+
     List<String> listFalseAlarms() {
         return listGaps((last, next) -> last.alarmCount > (next.sentMs - last.sentMs < TIMEOUT_MS - 100 ? 0 : 1));
     }

@@ -48,10 +48,7 @@ class WatchdogTopologyTest {
         createMailboxes("rig", "decoder", "monitor");
         WatchdogOracle.Device device = oracle.startDevice(path.split(" "));
         scheduler.runFor(3000);
-        oracle.runHook = run -> {
-            ReceivedMessage message = run.getInvocation().message();
-            run.setDurationMs(message != null && message.sender().equals("loader") ? 15 : 0);
-        };
+        oracle.setSenderHook("loader", run -> run.setDurationMs(15));
         scenario.sendMessages(scenario.openSender("loader").getStream("rig"), 200);
         scheduler.runFor(10_000);
         assertThat(device.countAlarms()).isZero();

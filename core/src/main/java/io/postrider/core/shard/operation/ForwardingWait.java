@@ -11,6 +11,7 @@ import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.UpstreamWatermarks;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +82,16 @@ final class ForwardingWait {
             Operation.AwaitForwarding operation,
             OperationResult.@Nullable ChannelPosition delivered) {
         Map<String, OperationResult.ChannelPosition> handled = item.sourcePositions;
-        return handled == null
-                ? new OperationResult.Forwarded(
-                        List.copyOf(UpstreamWatermarks.readSourcePositions(relay, operation)
-                                .keySet()),
-                        List.of(),
-                        delivered)
-                : new OperationResult.Forwarded(
-                        List.copyOf(handled.keySet()), List.copyOf(handled.values()), delivered);
+        Map<String, OperationResult.ChannelPosition> sources =
+                handled == null ? UpstreamWatermarks.readSourcePositions(relay, operation) : handled;
+        return new OperationResult.Forwarded(
+                List.copyOf(sources.keySet()),
+                handled == null ? List.of() : List.copyOf(handled.values()),
+                delivered,
+                relay.hasGroups()
+                        && Arrays.stream(relay.groups)
+                                .allMatch(group -> group.error != null && group.cursor < relay.inbox.getNextOffset()),
+                UpstreamWatermarks.hasMoreSenders(relay, sources.size()));
     }
 
     private boolean awaitHandlers(Mailbox relay, long targetOffset) {

@@ -230,6 +230,5 @@ public final class OutboxDriver {
             route.sender.cancel();
         }
         route.sender = null;
-        route.clearSilences();
     }
 }

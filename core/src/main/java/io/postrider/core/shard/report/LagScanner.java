@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.protocol.cluster.ShardReport.LaggingMailbox;
 import io.postrider.protocol.cluster.ShardReport.Problem;
 import java.util.Comparator;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the groups whose handlers are stuck or behind. It scans for a report, so messages pay nothing for it. */
 final class LagScanner {
     private static final long MAX_LAG_MS = 10_000;
+    /** Exceeds a hold and the timeout of a dead client. */
+    private static final long MAX_TIMER_DELAY_MS = 15_000;
+
     private static final long MIN_LISTED_LAG_MS = 1000;
     private static final int LAGGING_COUNT = 10;
 
@@ -52,6 +56,14 @@ final class LagScanner {
                     lag.group.getName(),
                     () -> lag.backlog + " events are unhandled; the oldest was accepted " + lag.durationMs + " ms ago");
         }
+        for (Lag lag : lastScan.overdueGroups.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.LAGGING_GROUP,
+                    lag.group.mailbox.name,
+                    lag.group.getName(),
+                    () -> "a timer is overdue by " + lag.durationMs
+                            + " ms; it waits for the messages of a client or of a mailbox upstream");
+        }
         problems.setCount(Problem.Kind.STUCK_HANDLER, lastScan.stuckCount);
         problems.setCount(Problem.Kind.LAGGING_GROUP, lastScan.lateCount);
         return lastScan.mailboxes.listItems();
@@ -59,18 +71,33 @@ final class LagScanner {
 
     private final class Scan {
         final long startMs = leadership.getMonotonicMs();
+        final long clockMs = leadership.clock.getNowMs();
         final long wallClockMs = leadership.context.loop().getWallClockMs();
         final TopList<Lag> stuckGroups =
                 new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
         final TopList<Lag> lateGroups =
+                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
+        final TopList<Lag> overdueGroups =
                 new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
         final TopList<LaggingMailbox> mailboxes =
                 new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
         int stuckCount;
         int lateCount;
 
+        /** Counts a group that is not lagging for another reason. */
+        private void checkTimers(Group group) {
+            long dueMs = TimerDriver.findDueMs(group);
+            if (group.error == null && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
+                lateCount++;
+                overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
+            }
+        }
+
         void addMailbox(Mailbox mailbox) {
             if (mailbox.inbox.getEventCount() == 0 && !mailbox.hasPendingStop()) {
+                for (Group group : mailbox.groups) {
+                    checkTimers(group);
+                }
                 return;
             }
             Lag worst = null;
@@ -84,6 +111,8 @@ final class LagScanner {
                 } else if (group.error == null && lag.durationMs > MAX_LAG_MS) {
                     lateCount++;
                     lateGroups.addItem(lag);
+                } else {
+                    checkTimers(group);
                 }
                 if (lag.durationMs >= MIN_LISTED_LAG_MS && (worst == null || lag.durationMs > worst.durationMs)) {
                     worst = lag;

@@ -122,6 +122,8 @@ final class TaskPlanner {
                 || lane.index != LanePolicy.SHARED_LANE
                 || group.proposedOffset < group.commitTargetOffset
                 || endOffset - group.proposedOffset >= commitEventCount
+                // A further leader could not date the runs that this one has repeated.
+                || (endOffset == group.inheritedOffset && group.mailbox.shortestTimeoutMs != 0)
                 || hasLargeUncommittedRange(group, endOffset);
     }
 

@@ -100,6 +100,12 @@ public final class ShardClock {
         arePauseChecksEnabled = true;
     }
 
+    public void logClock() {
+        if (arePauseChecksEnabled) {
+            leadership.propose(new Command.AdvanceClock());
+        }
+    }
+
     /** Notices pauses and isolation while messages arrive. */
     private void schedulePauseCheck() {
         if (isPauseCheckScheduled || !arePauseChecksEnabled) {

@@ -1,12 +1,14 @@
 package io.postrider.core.shard.term;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.state.ClockMapping;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.model.Handler;
 import java.util.List;
 
 /**
@@ -18,6 +20,7 @@ public final class TimerStarts {
     private static final int MAX_TASK_SPAN_MS = 50;
 
     private static final int MAX_REPETITION_MS = 30_000;
+    private static final int MAX_SCANNED_EVENTS = 4096;
     private static final int RUN_TIME_BYTES = 3 * Long.BYTES;
 
     private final Leadership leadership;
@@ -74,9 +77,11 @@ public final class TimerStarts {
                 || !effects.stream().allMatch(TimerStarts::isTimerEffect)) {
             return nowMs;
         }
+        // If the first run is not in the log, the acceptance stands for it.
         return range != null && isKnown
                 ? range.timeMs() - group.mailbox.clockOffsetMs
-                : Math.min(nowMs, estimateFirstRunMs(group.mailbox, endOffset - 1));
+                : Math.min(
+                        nowMs, estimateAcceptanceMs(group.mailbox, endOffset - 1, previousTermClock, committedUntilMs));
     }
 
     /** Logs the times of the uncommitted runs whose timers are due from {@code fromMs} and before {@code toMs}. */
@@ -86,11 +91,45 @@ public final class TimerStarts {
         }
         List<RunTime> ranges = group.getLiveTimers().listRunTimes(group.proposedOffset, fromMs, toMs);
         if (!ranges.isEmpty()) {
-            Command.RunId run =
-                    new Command.RunId(group.mailbox.id, group.mailbox.epoch, group.id, group.proposedVersion++);
-            leadership.entries.proposeLazily(
-                    new Command.RecordRunTimes(run, ranges), (long) RUN_TIME_BYTES * ranges.size());
+            proposeRunTimes(group, ranges);
         }
+    }
+
+    /** Makes the last messages of {@code sender} count from their acceptance, if the group has yet to run them. */
+    public void backdateLastMessages(Group group, String sender) {
+        Inbox inbox = group.mailbox.inbox;
+        long minOffset = Math.max(group.executedOffset, inbox.getNextOffset() - MAX_SCANNED_EVENTS);
+        long endOffset = inbox.getNextOffset();
+        while (endOffset > minOffset && !isMessageOf(inbox.readEvent(endOffset - 1), sender)) {
+            endOffset--;
+        }
+        long firstOffset = endOffset;
+        while (firstOffset > minOffset && isMessageOf(inbox.readEvent(firstOffset - 1), sender)) {
+            firstOffset--;
+        }
+        if (firstOffset < endOffset) {
+            ClockMapping mapping =
+                    endOffset <= group.inheritedOffset ? previousTermClock : leadership.state.clockMapping;
+            RunTime range = new RunTime(
+                    firstOffset,
+                    endOffset,
+                    Math.min(
+                                    leadership.clock.getNowMs(),
+                                    estimateAcceptanceMs(group.mailbox, endOffset - 1, mapping, 0))
+                            + group.mailbox.clockOffsetMs);
+            group.rememberRunTimes(List.of(range));
+            proposeRunTimes(group, List.of(range));
+        }
+    }
+
+    private static boolean isMessageOf(Event event, String sender) {
+        return event.kind() == Handler.MESSAGE && event.name().equals(sender);
+    }
+
+    private void proposeRunTimes(Group group, List<RunTime> ranges) {
+        Command.RunId run = new Command.RunId(group.mailbox.id, group.mailbox.epoch, group.id, group.proposedVersion++);
+        leadership.entries.proposeLazily(
+                new Command.RecordRunTimes(run, ranges), (long) RUN_TIME_BYTES * ranges.size());
     }
 
     /** Returns whether the previous leader may have run the group's next message. It had not reached the end of a long backlog. */
@@ -99,12 +138,11 @@ public final class TimerStarts {
                 && leadership.clock.getNowMs() - termStartMs <= MAX_REPETITION_MS;
     }
 
-    /** The first run of the message at {@code offset} is not in the log, so its acceptance stands for it. */
-    private long estimateFirstRunMs(Mailbox mailbox, long offset) {
+    /** Returns an upper bound for the shard's clock at the acceptance of the event at {@code offset}. */
+    private long estimateAcceptanceMs(Mailbox mailbox, long offset, ClockMapping mapping, long minEstimateMs) {
         long timeMs = Math.max(
-                committedUntilMs,
-                previousTermClock.estimateClockMs(
-                        mailbox.inbox.readEvent(offset).acceptedAtMs()));
+                minEstimateMs,
+                mapping.estimateClockMs(mailbox.inbox.readEvent(offset).acceptedAtMs()));
         if (mailbox.moveHold != null) {
             // Another shard's wall clock may have dated the message.
             timeMs = Math.max(timeMs, mailbox.moveHold.nextReleaseMs() - mailbox.clockOffsetMs);

@@ -3,6 +3,7 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
@@ -12,6 +13,7 @@ import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.DataRequest;
@@ -21,8 +23,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -100,12 +104,21 @@ public final class SilenceGate {
         if (silences.isEmpty()) {
             relay.relayedSilences = null;
         }
+        if (ended == null) {
+            return true;
+        }
         boolean isAdmitted = true;
+        Set<Route> markedRoutes = new HashSet<>();
         for (Effect effect : effects) {
             Route route = effect instanceof Effect.Send send ? relay.outbox.findRoute(send.mailbox()) : null;
-            if (route != null && ended != null) {
+            if (route != null && markedRoutes.add(route)) {
                 long sequence = route.deliveredSequence + route.entries.size() + 1;
-                route.addSilence(new Silence(sequence, ended.durationMs(), ended.endMs() + relay.clockOffsetMs));
+                leadership.propose(new Command.RecordSilence(
+                        relay.id,
+                        relay.epoch,
+                        route.destination,
+                        route.id,
+                        new Silence(sequence, ended.durationMs(), ended.endMs() + relay.clockOffsetMs)));
                 Mailbox destination = leadership.state.findMailbox(route.destinationId);
                 isAdmitted &= destination == null
                         || admitMessage(
@@ -161,11 +174,19 @@ public final class SilenceGate {
             // devices.
             return !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
         }
+        String sender = mailbox.getSelectedSender().name();
         Silence previous = removeDeferral(mailbox, channelId);
         long previousEndMs = previous != null && previous.sequence() == reported.sequence() ? previous.endMs() : 0;
         // Each attempt gives a lower bound.
         Silence silence =
                 new Silence(reported.sequence(), reported.durationMs(), Math.max(previousEndMs, reported.endMs()));
+        if (previousEndMs == 0 && silence.sequence() > 1 && mayResetWatchdog(mailbox, silence)) {
+            for (Group group : mailbox.groups) {
+                if (!maySendReplies(mailbox) && isLagging(group)) {
+                    leadership.timerStarts.backdateLastMessages(group, sender);
+                }
+            }
+        }
         long dueMs = findAwaitedDueMs(mailbox, silence);
         if (dueMs == Long.MAX_VALUE && !isRelayed) {
             return true;
@@ -179,7 +200,8 @@ public final class SilenceGate {
         long endMs = isRelayed && !hasOneSender(mailbox)
                 ? ordering.orderSilence(mailbox, silence.endMs(), previousEndMs == 0)
                 : silence.endMs();
-        if (dueMs != Long.MAX_VALUE && previousEndMs <= dueMs) {
+
+        if (dueMs != Long.MAX_VALUE) {
             leadership.execute(() -> onDeferral.accept(mailbox));
         }
         if (dueMs != Long.MAX_VALUE || endMs == SilenceOrdering.WAITING) {
@@ -190,8 +212,7 @@ public final class SilenceGate {
             if (mailbox.relayedSilences == null) {
                 mailbox.relayedSilences = new RelayedSilences(mailbox);
             }
-            mailbox.relayedSilences.addSilence(
-                    mailbox.getSelectedSender().name(), new Silence(silence.sequence(), silence.durationMs(), endMs));
+            mailbox.relayedSilences.addSilence(sender, new Silence(silence.sequence(), silence.durationMs(), endMs));
         }
         return true;
     }
@@ -212,12 +233,27 @@ public final class SilenceGate {
         return timeoutMs != 0 && silence.durationMs() >= Math.min(timeoutMs, Integer.MAX_VALUE);
     }
 
+    /** Returns whether the group has yet to run an event that is older than the mailbox's shortest timeout. */
+    private boolean isLagging(Group group) {
+        Inbox inbox = group.mailbox.inbox;
+        return group.error == null
+                && group.executedOffset < inbox.getNextOffset()
+                && leadership.context.loop().getWallClockMs()
+                                - inbox.readEvent(group.executedOffset).acceptedAtMs()
+                        > group.mailbox.shortestTimeoutMs + ShardClock.TOLERATED_DELAY_MS;
+    }
+
+    private static boolean mayResetWatchdog(Mailbox mailbox, Silence silence) {
+        return mailbox.mayHaveWatchdog() && reachesTimeout(silence, mailbox.shortestTimeoutMs);
+    }
+
+    /** Without replies, a sender that resumes before its last message has run was not waiting for the backlog. */
+    private static boolean maySendReplies(Mailbox mailbox) {
+        return !mailbox.getRoutes().isEmpty();
+    }
+
     private static boolean hasOneSender(Mailbox mailbox) {
-        return mailbox.channels.asList().stream()
-                        .filter(channel -> !channel.closed)
-                        .limit(2)
-                        .count()
-                < 2;
+        return !UpstreamWatermarks.hasMoreSenders(mailbox, 1);
     }
 
     /** Returns the earliest due time for whose tick the message must wait, or {@link Long#MAX_VALUE}. */
@@ -263,25 +299,32 @@ public final class SilenceGate {
 
     /**
      * Returns the earliest due time of an overdue timer that the selected channel's message must follow, or
-     * {@link Long#MAX_VALUE}. Another sender's timer counts only while a delay of the cluster holds it, or for a new sender,
-     * which may be the same device after a restart. One dead client would otherwise stop all senders with pauses.
+     * {@link Long#MAX_VALUE}. Another sender's timer gets the whole tolerance, so that one tick releases several messages.
      */
     private long findWatchdogDueMs(Mailbox mailbox, Silence silence) {
-        if (!mailbox.mayHaveWatchdog() || !reachesTimeout(silence, mailbox.shortestTimeoutMs)) {
+        if (!mayResetWatchdog(mailbox, silence)) {
             return Long.MAX_VALUE;
         }
         long overdueMs = leadership.clock.getNowMs() - ShardClock.TOLERATED_DELAY_MS;
         int senderMask = silence.sequence() == 1 ? SenderMask.EMPTY : mailbox.hashSelectedSender();
-        long heldFromMs = TimerDriver.limitWatermark(mailbox, leadership.clock.predictWatermarkMs(overdueMs));
+        long otherToMs = Math.min(silence.endMs() - ShardClock.TOLERATED_DELAY_MS, overdueMs) + mailbox.clockOffsetMs;
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
+            boolean mayBackdate = !maySendReplies(mailbox)
+                    || group.executedOffset < group.inheritedOffset
+                    || group.findNextRunTime() != null;
+            if (mayBackdate && isLagging(group) && group.getLiveTimers().proposedTickMs <= otherToMs) {
+                // The unhandled messages may set a timer that is due by then.
+                dueMs = Math.min(dueMs, otherToMs);
+                if (silence.endMs() != UNKNOWN_TIME) {
+                    group.getLiveTimers().requestTick(otherToMs);
+                }
+            }
             if (group.hasLiveTimers()) {
                 LiveTimers timers = group.getLiveTimers();
                 dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, toMs, senderMask));
-                dueMs = Math.min(
-                        dueMs,
-                        timers.findSenderDueMs(Math.max(timers.proposedTickMs, heldFromMs), toMs, SenderMask.EMPTY));
+                dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, otherToMs, SenderMask.EMPTY));
             }
         }
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - mailbox.clockOffsetMs;

@@ -305,7 +305,7 @@ public final class TimerDriver {
     /** Returns the earliest due time, on the shard's clock, that no proposed tick covers. */
     public static long findDueMs(Group group) {
         LiveTimers timers = group.hasLiveTimers() ? group.getLiveTimers() : null;
-        long dueMs = timers == null ? Long.MAX_VALUE : timers.findDueMs(timers.proposedTickMs);
+        long dueMs = timers == null ? Long.MAX_VALUE : timers.findUncoveredMs();
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - group.mailbox.clockOffsetMs;
     }
 

@@ -176,6 +176,7 @@ public final class LeadershipTransfer {
         if (startsHandover) {
             shard.prepareHandover();
         }
+        shard.logClock();
         pendingOffer = router.callNode(target, replica.getShardId(), offer, OFFER_TIMEOUT_MS, response -> {
             isDelegate = response instanceof ClusterResponse.Delegated;
             if (isDelegate) {

@@ -104,6 +104,10 @@ public final class HostedShard implements StateMachine {
                 isPending);
     }
 
+    public void logClock() {
+        service.logClock();
+    }
+
     public void prepareHandover() {
         service.prepareHandover();
     }

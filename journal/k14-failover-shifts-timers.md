@@ -1,0 +1,9 @@
+# A change of leader shifted timers
+
+- **Found by:** the developers (models), who had documented it as an exception.
+- **How it showed:** After a failover, another sender's message postponed a watchdog. On random paths, a transfer of leadership postponed timers by 850 ms.
+- **Cause:** Repeated runs counted from the mailbox's last message. A restarted follower dated the last entry by its own catching up.
+- **Fix:** Partial. Repeated runs count from their own messages' acceptance, in tasks that span 50 ms, and are then committed. A leader logs its clock with each offer of leadership.
+- **Test:** `RepeatedRunTest.repetitionDoesNotRestartASilence`, `returnOfLeadershipLosesNoTime`.
+- **Cost:** Up to 40 tasks and a commit for each watchdog group after a failover, instead of one task. Not measured.
+- **Still open:** Time between two shards, or with all replicas down. Only wall clocks span those, and a wrong one would raise false alarms.

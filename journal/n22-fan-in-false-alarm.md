@@ -1,0 +1,11 @@
+# The end of a silence raised another device's alarm
+
+- **Found by:** a tester (a model).
+- **How it showed:** Two devices shared a hub. One was delayed while the other paused and resumed, and both got an alarm.
+- **Cause:** The watchdog took the send time of a deferred message for the watermark of its whole link, although the hub had not yet received older messages of other sources.
+- **Fix:** The hub now makes that assumption true. Watchdogs announce their timeout upstream. A relay with several senders refuses the end of a silence
+  of that length until its own watermark has passed it, runs that message alone, and starts a new run with its sends.
+- **Test:** `WatchdogTopologyTest.silenceBehindAHubRaisesOnlyItsOwnAlarm`, `RandomTopologyTest`.
+- **Cost:** Such a message, which includes the first of each channel, waits for a round of queries at each shared relay, and up to 10 s during a fault.
+  Beyond 5 rounds a second it passes without its silence, because a round for each would limit the throughput.
+- **Wrong guess:** The first version dropped the silence at every shared relay, and the directed test passed nevertheless. The random paths showed it.

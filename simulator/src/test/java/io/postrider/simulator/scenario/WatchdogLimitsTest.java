@@ -1,0 +1,228 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Verdicts where timers cannot simply wait. The expected failures are the exceptions in docs/guarantees.md. */
+class WatchdogLimitsTest {
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    private final Scheduler scheduler = scenario.scheduler;
+    private final SimulatedNetwork network = scenario.cluster.getNetwork();
+    private final WatchdogOracle oracle = new WatchdogOracle(scenario);
+
+    WatchdogLimitsTest() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "group");
+        scenario.createMailbox("relay", scenario.getMachine(1), "group");
+        scenario.createMailbox("near", scenario.getMachine(2), "group");
+    }
+
+    @Test
+    void backlogDoesNotHideASilence() {
+        checkSilenceInBacklog("rig");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
+    void backlogOfARelayDoesNotHideASilence() {
+        checkSilenceInBacklog("relay", "rig");
+    }
+
+    private void checkSilenceInBacklog(String... path) {
+        WatchdogOracle.Device device = startDevice(path);
+        sendOtherMessages(path[0], 350, run -> run.setDurationMs(15));
+        scheduler.runFor(200);
+        device.startSilence(4000);
+        assertAlarmCount(device, 1);
+    }
+
+    @Test
+    void deviceThatAwaitsItsHandlerInABacklogRaisesNoAlarm() {
+        WatchdogOracle.Device device = startDevice("rig");
+        sendOtherMessages("rig", 350, run -> run.setDurationMs(15));
+        scheduler.runFor(200);
+        device.isSending = false;
+        scenario.waitUntilHandled("rig");
+        device.isSending = true;
+        assertAlarmCount(device, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void relayKeepsASilenceThroughAMoveOrFailover(boolean isMoved) {
+        WatchdogOracle.Device device = startDevice("relay", "rig");
+        sendOtherMessages("rig", 1, _ -> {}).client.kill();
+        device.startSilence(2000);
+        scheduler.runFor(2500);
+        if (isMoved) {
+            scenario.moveMailbox("relay", scenario.getMachine(2));
+        } else {
+            scenario.getMachine(1).kill();
+        }
+        assertAlarmCount(device, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"relay rig", "relay near rig"})
+    void suspendedRelayRaisesNoAlarm(String path) {
+        WatchdogOracle.Device device = startDevice(path.split(" "));
+        sendOtherMessages("relay", 1, run -> run.throwError("malformed"));
+        scheduler.runFor(40_000);
+        assertThat(device.countAlarms()).isZero();
+        scenario.cluster.await(scenario.operator.resumeGroup(Selector.of("relay"), "group", true));
+        assertAlarmCount(device, 0);
+        device.startSilence(2000);
+        assertAlarmCount(device, 1);
+    }
+
+    @Test
+    void suspendedRelayDoesNotDelayTheAlarmOfAnotherSource() {
+        startDevice("relay", "rig");
+        WatchdogOracle.Device device = startDevice("near", "rig");
+        sendOtherMessages("relay", 1, run -> run.throwError("malformed"));
+        device.isSending = false;
+        assertAlarmCount(device, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
+    void suspendedRelayBesideAnotherSourceRaisesNoAlarm() {
+        startDevice("near", "rig");
+        suspendedRelayRaisesNoAlarm("relay rig");
+    }
+
+    @Test
+    void statusReportsAnOverdueTimer() {
+        startDevice("rig");
+        blockAppends("rig");
+        scheduler.runFor(20_000);
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).toString())
+                .contains("a timer is overdue by");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K7", withExceptions = AssertionError.class)
+    void clientThatIsCutOffRaisesNoAlarm() {
+        WatchdogOracle.Device device = startDevice("rig");
+        network.isolateHost(device.sender.client.host());
+        assertAlarmCount(device, 0);
+    }
+
+    @Test
+    void relayThatWasIdleIsAwaited() {
+        WatchdogOracle.Device device = startDevice("relay", "rig");
+        device.isSending = false;
+        scheduler.runFor(13 * 60_000);
+        List<Handler> handlers = new ArrayList<>();
+        oracle.runHook = run -> {
+            if (run.getInvocation().mailbox().equals("rig")) {
+                handlers.add(run.getInvocation().handler());
+            }
+        };
+        WatchdogOracle.Device direct = startDevice("rig");
+        network.isolateHost(device.sender.client.host());
+        device.isSending = true;
+        direct.isSending = false;
+        scheduler.runFor(3000);
+        assertThat(handlers).doesNotContain(Handler.TIMER);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K9", withExceptions = AssertionError.class)
+    void delayBeyond2048LinksRaisesNoAlarm() {
+        WatchdogOracle.Device device = startDevice("relay", "near", "rig");
+        oracle.runHook = run -> {
+            if (run.getInvocation().handler() == Handler.ATTACH) {
+                scenario.history.emitMessage(run, "near", 0);
+            }
+        };
+        IntStream.range(0, 2048)
+                .mapToObj(index -> scenario.startCreation("source/" + index, scenario.getMachine(2), "group"))
+                .toList()
+                .forEach(scenario.cluster::await);
+        scheduler.runFor(1000);
+        network.isolateHost(device.sender.client.host());
+        scheduler.runFor(3000);
+        network.healPartitions();
+        assertAlarmCount(device, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K10, K62", withExceptions = AssertionError.class)
+    void clientThatIsBlockedForOver30SecondsRaisesNoAlarm() {
+        WatchdogOracle.Device device = startDevice("rig");
+        blockAppends("relay");
+        device.sender.getStream("relay").sendMessage(20);
+        device.isSending = false;
+        scheduler.runFor(30_000);
+        assertAlarmCount(device, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+    void longWaitForAnotherDeviceDoesNotHideASilence() {
+        WatchdogOracle.Device device = startDevice("rig");
+        startDevice("relay", "rig");
+        SimulatedNetwork.FrameFilter filter = blockAppends("relay");
+        device.startSilence(2000);
+        scheduler.runFor(15_000);
+        network.removeFilter(filter);
+        assertAlarmCount(device, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K46", withExceptions = AssertionError.class)
+    void clientThatNeverDeliversDoesNotDelayTheAlarmOfAnother() {
+        WatchdogOracle.Device device = startDevice("rig");
+        startDevice("rig");
+        device.isSending = false;
+        scheduler.runFor(100);
+        blockAppends("rig");
+        scheduler.runFor(60_000);
+        assertAlarmCount(device, 1);
+    }
+
+    private WatchdogOracle.Device startDevice(String... path) {
+        WatchdogOracle.Device device = oracle.startDevice(path);
+        scheduler.runFor(3050);
+        return device;
+    }
+
+    private SimulatedNetwork.FrameFilter blockAppends(String mailbox) {
+        int shardId = scenario.history.findMailbox(mailbox).shardId;
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || RequestFrame.CODEC.decode(frame).shardId() != shardId
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append);
+        network.addFilter(filter);
+        return filter;
+    }
+
+    private SenderHistory sendOtherMessages(String mailbox, int count, Consumer<Run> handler) {
+        oracle.setSenderHook("other", handler);
+        SenderHistory sender = scenario.openSender("other");
+        scenario.sendMessages(sender.getStream(mailbox), count);
+        return sender;
+    }
+
+    private void assertAlarmCount(WatchdogOracle.Device device, int expectedCount) {
+        scheduler.runFor(15_000);
+        assertThat(device.countAlarms()).isEqualTo(expectedCount);
+    }
+}
