@@ -20,6 +20,16 @@ class ClusterModulesTest {
     }
 
     @Test
+    void randomOperationsGiveTheResultsOfPlainJavaScript() {
+        Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/differential.js").requireSuccess();
+    }
+
+    @Test
+    void runSeesNoChangeThatAnEarlierRunMadeInAPackage(@TempDir Path directory) {
+        Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/lasting-changes.js", directory.toString()).requireSuccess();
+    }
+
+    @Test
     void consoleShipsTheConstantsOfEarlierInputs() {
         Commands.Result console = Commands.runWithInput("""
                 const limit = 85; let count = 0;

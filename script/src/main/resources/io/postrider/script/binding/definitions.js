@@ -7,6 +7,7 @@ import { Decoder } from './decoder.js';
 import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
+import { codesByMutableObject } from './package-state.js';
 import { findProjection, WHOLE_MESSAGE } from './projection.js';
 import { expandUnicodeProperties } from './unicode.js';
 
@@ -73,6 +74,8 @@ export class Code {
   /** @type {import('./field-prefetch.js').FieldPrefetcher | null} */
   fieldPrefetcher = null;
   readsSender = true;
+  /** Whether a run has made a change to a package that only another evaluation can remove. */
+  hasLastingChange = false;
   /** @type {BodyReader | null} Null if onMessage may read the whole body. */
   bodyReader = null;
   /** @type {Map<object, boolean> | undefined} */
@@ -106,6 +109,8 @@ export class Code {
     );
     const [bundle, object] = expression === source ? [null, result] : result;
     this.bundle = bundle;
+    this.constants = null;
+    this.moduleBuffers.clear();
     // The time also selects the locale functions of storage format 1.
     this.constantsTimeMs = readsClock || /toLocale|localeCompare/.test(this.source) ? timeMs : null;
     if (!isObject(object)) throw new Refusal('the source text must be one object expression');
@@ -121,6 +126,7 @@ export class Code {
       !this.isController && callUntimed(() => mayCreateUnstorableValue(this.source, constants.keys()));
     for (const [member, isReadOnly] of this.moduleObjects ?? []) {
       if (isReadOnly) (ArrayBuffer.isView(member) ? Object.preventExtensions : Object.freeze)(member);
+      else codesByMutableObject.set(member, this);
     }
     this.handlers = this.isController ? [undefined, callHook] : HANDLER_NAMES.map((name) => Reflect.get(object, name));
     const onMessage = this.handlers[Handler.MESSAGE];
@@ -128,6 +134,7 @@ export class Code {
     this.readsSender = readsSender;
     this.bodyReader = bodyKeys === null ? null : new BodyReader(bodyKeys);
     this.object = object;
+    this.hasLastingChange = false;
   }
 
   /** @param {string} name @param {unknown} member */
@@ -179,13 +186,14 @@ export class Definition {
   }
 
   ensureEvaluated() {
-    if (this.isEvaluated) return;
+    if (this.isEvaluated && !this.code.hasLastingChange) return;
     words[Word.TIMEOUT_MS] = Math.max(this.timeoutMs, limits.handlerTimeoutMs);
     beginStep(Phase.EVALUATE);
     const { source, isController, isTraced, constantsTimeMs } = this.code;
     if (constantsTimeMs !== null && constantsTimeMs !== this.constantsTimeMs)
       this.code = new Code(source, isController, isTraced);
-    if (this.code.object === null) this.code.evaluate(this.constantsTimeMs);
+    if (this.code.object === null || this.code.hasLastingChange) this.code.evaluate(this.constantsTimeMs);
+    if (this.isEvaluated) return;
     this.params = freezeDeeply('params', new Decoder(this.encodedParams).decode(0, this.encodedParams.length));
     this.isEvaluated = true;
   }

@@ -7,6 +7,7 @@ import { Encoder } from './encoder.js';
 import { defineValue, describeValue, ERROR_TYPES, hasTypedElements, isObject, MAX_DEPTH } from './format.js';
 import { trackIrregularObjects } from './irregular-objects.js';
 import { replaceLocaleFunctions } from './locales.js';
+import { observePackageState } from './package-state.js';
 import { TextDecoder, TextEncoder } from './text-encoding.js';
 import { replaceUnicodeFunctions } from './unicode.js';
 
@@ -200,6 +201,7 @@ export function restrictGlobals() {
     Iterator.from(/** @type {any} */ ({ next() {} })),
   ];
   trackIrregularObjects();
+  observePackageState();
   const roots = [
     globalThis,
     functionSamples,

@@ -7,6 +7,7 @@ import { Code, Definition, Handler, Refusal } from './definitions.js';
 import { mayHaveNewGetter } from './field-prefetch.js';
 import { restrictGlobals } from './intrinsics.js';
 import { localeMode } from './locales.js';
+import { restoreWeakCollections } from './package-state.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
@@ -96,6 +97,8 @@ function runTask(slot, taskPosition) {
   if (batch.announcesTasks) host.announceTask();
   localeMode.isFormat1 = definition.isFormat1;
   definition.ensureEvaluated();
+  slot.codeObject ??= definition.code.object;
+  if (slot.codeObject !== definition.code.object) throw REPEAT_RUNS;
   if (slot.previousDefinition !== null) {
     beginStep(RUNTIME);
     convertBriefcase(slot, slot.previousDefinition);
@@ -159,6 +162,7 @@ function abortTask(item, message, stack) {
   }
   resetEncoders();
   restoreClock();
+  restoreWeakCollections();
   output.position = batch.resultsEnd;
   writeResult(item);
   if (item !== Item.FAILED) return;

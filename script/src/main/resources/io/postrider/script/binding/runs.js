@@ -5,6 +5,7 @@ import { beginStep, controlWords, Phase, Word } from './control.js';
 import { Handler, Refusal } from './definitions.js';
 import { isObject } from './format.js';
 import { checkIntrinsics, structuredClone } from './intrinsics.js';
+import { restoreWeakCollections } from './package-state.js';
 import { decodeUtf8 } from './text-encoding.js';
 
 /** @import { BodyReader } from './body-reader.js' */
@@ -50,9 +51,15 @@ function checkBriefcase() {
 /** Counts a completed run, and returns whether the task may start another. @param {number} endTick */
 function endRun(endTick) {
   checkIntrinsics();
-  if (task.slot.definition.code.mayCreateUnstorableValue) checkBriefcase();
+  restoreWeakCollections();
+  const { code } = task.slot.definition;
+  if (code.mayCreateUnstorableValue) checkBriefcase();
   words[COMPLETED_COUNT]++;
   task.runStartEffectBytes = task.effectBytes;
+  if (code.hasLastingChange) {
+    task.needsCommit = true;
+    return false;
+  }
   return words[TICK_COUNT] < endTick && task.effectBytes < MAX_TASK_EFFECT_BYTES;
 }
 

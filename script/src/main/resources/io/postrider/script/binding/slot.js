@@ -53,6 +53,8 @@ export class Slot {
   store = null;
   /** @type {Definition | null} The definition that stored the briefcase, until its ids are converted. */
   previousDefinition = null;
+  /** @type {object | null} The value of the code whose classes and constants the briefcase may hold. */
+  codeObject = null;
   /** Whether runs get ordinary objects instead of the much slower proxies of a paged briefcase. */
   decodesEagerly = false;
 
