@@ -83,8 +83,11 @@ public final class DefinitionCompiler {
         } catch (IllegalArgumentException _) {
             return compileBundle(kind, subject, definition);
         }
-        Value evaluated = evaluateText(literal.getText(), new SourceMap(subject, literal.getOrigin()));
-        if (!createComparison(true).execute(definition, evaluated, false).isNull()) {
+        SourceMap sourceMap = new SourceMap(subject, literal.getOrigin());
+        Value evaluated = evaluateText(literal.getText(), sourceMap);
+        if (!createComparison(sourceMap, true)
+                .execute(definition, evaluated, false)
+                .isNull()) {
             return compileBundle(kind, subject, definition);
         }
         return new Definition(
@@ -110,14 +113,23 @@ public final class DefinitionCompiler {
     }
 
     /** Returns {@code findDifference} of {@code comparison.js}. Its calls share one table of the objects that correspond. */
-    private Value createComparison(boolean isLiteral) {
+    private Value createComparison(SourceMap sourceMap, boolean isLiteral) {
         Set<LoadedModule> modules = Set.copyOf(loader.listShippableModules());
-        ProxyExecutable isScriptFunction = arguments -> {
-            SourceSection section = arguments[0].getSourceLocation();
-            LoadedModule module = section == null ? null : loader.findModule(section.getSource());
-            return module != null && !modules.contains(module);
+        ProxyExecutable hasOtherLocation = arguments -> {
+            // A class without a constructor has no location of its own.
+            if (!functions.hasSource(arguments[0])
+                    || !functions.hasSource(arguments[1])
+                    || functions.isClass(arguments[0])) {
+                return functions.hasSource(arguments[0]) != functions.hasSource(arguments[1]);
+            }
+            SourceSection live = arguments[0].getSourceLocation();
+            LoadedModule module = loader.findModule(live.getSource());
+            return (arguments[2].asBoolean() && module != null && !modules.contains(module))
+                    || !sourceMap
+                            .formatLocation(arguments[1].getSourceLocation().getStartLine())
+                            .endsWith(":" + live.getStartLine());
         };
-        return evaluateResource("comparison.js").execute(inspector.functions(), isScriptFunction, isLiteral);
+        return evaluateResource("comparison.js").execute(inspector.functions(), hasOtherLocation, isLiteral);
     }
 
     private Value evaluateResource(String name) {
@@ -132,7 +144,7 @@ public final class DefinitionCompiler {
         SourceMap sourceMap = new SourceMap(subject, modules.getOrigin());
         List<String> entryPoints = checkMembers(kind, sourceMap, definition);
         Value evaluated = evaluateText(modules.getText(), sourceMap);
-        printer.checkEquivalence(evaluated, createComparison(false));
+        printer.checkEquivalence(evaluated, createComparison(sourceMap, false));
         TimeZoneCheck.checkBundle(subject, inspector, modules.getText(), evaluated);
         return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
     }

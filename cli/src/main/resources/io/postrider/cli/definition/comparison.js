@@ -1,6 +1,8 @@
 // Compares the objects of a script with those that the printed text of its definition creates.
-/** @param {any} inspection The value of inspection.js. @param {(live: Function) => boolean} isScriptFunction @param {boolean} isLiteral */
-({ getType, listMembers, nestExpression, getSourceText }, isScriptFunction, isLiteral) => {
+/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral */
+({ getType, listMembers, nestExpression, getSourceText }, hasOtherLocation, isLiteral) => {
+  /** The names that the printed text gives to default exports, handlers and hooks. */
+  const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$)/;
   const isObject = (value) => Object(value) === value;
   /** @type {Map<object, object>} */
   const shippedByLive = new Map();
@@ -34,6 +36,12 @@
     return /^class[\s{]/.test(shippedText) && (differs(live, shipped) || differs(live.prototype, shipped.prototype));
   }
 
+  /** A bundle edits the text of its functions, so their names and locations are compared. @type {typeof hasOtherLocation} */
+  function isOtherFunction(live, shipped, isInModule) {
+    if (typeof live.name === 'string' && live.name !== shipped.name && !INFERRED_NAME.test(shipped.name)) return true;
+    return hasReplacedMethod(live, shipped) || (getSourceText(live) !== getSourceText(shipped) && hasOtherLocation(live, shipped, isInModule));
+  }
+
   /** @param {any} live @param {any} shipped @param {boolean} isInModule @returns {string | null} An expression for a member that differs. */
   function findDifference(live, shipped, isInModule) {
     if (Object.is(live, shipped) || live === globalThis || typeof live === 'symbol') return null;
@@ -45,12 +53,14 @@
     shippedByLive.set(live, shipped);
     shippedObjects.add(shipped);
     if (['Date', 'TypedArray', 'RegExp'].includes(type) && String(live.valueOf()) !== String(shipped.valueOf())) return '$';
-    if (type === 'function' && ((isInModule && isScriptFunction(live)) || hasReplacedMethod(live, shipped))) return '$';
+    if (type === 'function' && isOtherFunction(live, shipped, isInModule)) return '$';
     const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listMembers(object, listComparableKeys)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
       const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule);
       if (difference !== null) return nestExpression(difference, expression);
     }
+    const inherited = findDifference(Object.getPrototypeOf(live), Object.getPrototypeOf(shipped), isInModule);
+    if (inherited !== null) return nestExpression(inherited, '$.__proto__');
     const fields = readPrivateFields(live);
     return fields !== undefined && findDifference(fields, readPrivateFields(shipped), isInModule) !== null ? '$' : null;
   }

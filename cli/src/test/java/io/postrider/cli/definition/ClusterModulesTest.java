@@ -21,12 +21,18 @@ class ClusterModulesTest {
 
     @Test
     void randomOperationsGiveTheResultsOfPlainJavaScript() {
-        Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/differential.js").requireSuccess();
+        Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/differential.js")
+                .requireSuccess();
     }
 
     @Test
     void runSeesNoChangeThatAnEarlierRunMadeInAPackage(@TempDir Path directory) {
-        Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/lasting-changes.js", directory.toString()).requireSuccess();
+        Commands.runCommand(
+                        "run",
+                        cluster.getOption(),
+                        "src/test/resources/definitions/lasting-changes.js",
+                        directory.toString())
+                .requireSuccess();
     }
 
     @Test

@@ -28,7 +28,9 @@ class HandlerModulesTest {
                 "params-aliases",
                 "member-aliases",
                 "constants",
-                "unicode"
+                "unicode",
+                "module-settings",
+                "package-objects"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())

@@ -35,6 +35,7 @@ function createPropertyError(key) {
 export class BriefcaseEncoder extends Encoder {
   limitName = 'maxBriefcaseBytes';
   hasPooledBytes = false;
+  hasPackageObject = false;
   /** @type {Definition} Set before each use. */
   definition = /** @type {any} */ (null);
 
@@ -52,8 +53,12 @@ export class BriefcaseEncoder extends Encoder {
 
   /** Returns false if `object` is not a constant. @param {object} object */
   writeConstant(object) {
-    const table = this.definition.findTableOfObject(object);
-    if (table === undefined) return false;
+    const table = this.definition.findTableOfValue(object);
+    if (table === undefined) {
+      if (this.definition.code.isEndingRun && this.definition.code.moduleObjects?.has(object))
+        this.hasPackageObject = true;
+      return false;
+    }
     const content = table.getContent(object);
     this.checkSize(content.length);
     this.writeIdAttribute(Attribute.CONSTANT, object);

@@ -82,12 +82,8 @@ export class ConstantConverter {
   convertConstant(constant) {
     if (!isObject(constant) || builtInObjects.has(constant)) return constant;
     if (this.conversions.has(constant)) return this.conversions.get(constant);
-    // A failed run leaves its changes in a package's scratch objects until the next run.
-    const isScratch = (/** @type {object} */ object) => Object.isExtensible(object) && !(object instanceof ArrayBuffer);
     const match = this.listCandidates(constant).find(
-      (candidate) =>
-        !this.usedCandidates.has(candidate) &&
-        ((isScratch(constant) && isScratch(candidate)) || hasEqualContent(constant, candidate)),
+      (candidate) => !this.usedCandidates.has(candidate) && hasEqualContent(constant, candidate),
     );
     const converted = match ?? this.createCopy(constant);
     this.conversions.set(constant, converted);

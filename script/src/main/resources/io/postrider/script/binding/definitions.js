@@ -1,4 +1,5 @@
 import { BodyReader } from './body-reader.js';
+import { addPackageCheck } from './briefcase-check.js';
 import { BUFFER_ACCESS } from './byte-pool.js';
 import { evaluateDeterministically } from './clock.js';
 import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
@@ -7,6 +8,7 @@ import { Decoder } from './decoder.js';
 import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
+import { PackageSnapshot } from './package-snapshot.js';
 import { codesByMutableObject } from './package-state.js';
 import { findProjection, WHOLE_MESSAGE } from './projection.js';
 import { expandUnicodeProperties } from './unicode.js';
@@ -76,6 +78,10 @@ export class Code {
   readsSender = true;
   /** Whether a run has made a change to a package that only another evaluation can remove. */
   hasLastingChange = false;
+  /** @type {PackageSnapshot | null} Null if the code has no package with mutable data. */
+  packageSnapshot = null;
+  /** Whether the changes to packages are those of the current run. */
+  isEndingRun = false;
   /** @type {BodyReader | null} Null if onMessage may read the whole body. */
   bodyReader = null;
   /** @type {Map<object, boolean> | undefined} */
@@ -101,14 +107,12 @@ export class Code {
   evaluate(timeMs) {
     const expanded = expandUnicodeProperties(this.source);
     const source = this.isTraced ? callUntimed(() => host.instrumentSource(expanded)) : expanded;
-    const expression = source.replace(GUARD_CALL, '$1[{...bundle,scopes:[...bundle.scopes]},$2]');
+    const expression = source.replace(GUARD_CALL, '$1[bundle,()=>$2]');
     const createObject = evaluateScript(`'use strict';(__trace)=>(${expression}\n)\n//# sourceURL=${DEFINITION_FILE}`);
     const isBundle = this.source.startsWith(BUNDLE_PREFIX);
-    const { result, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
-      createObject(traceStatement),
+    const { result: object, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
+      expression === source ? createObject(traceStatement) : this.guardBundle(createObject(traceStatement)),
     );
-    const [bundle, object] = expression === source ? [null, result] : result;
-    this.bundle = bundle;
     this.constants = null;
     this.moduleBuffers.clear();
     // The time also selects the locale functions of storage format 1.
@@ -128,6 +132,10 @@ export class Code {
       if (isReadOnly) (ArrayBuffer.isView(member) ? Object.preventExtensions : Object.freeze)(member);
       else codesByMutableObject.set(member, this);
     }
+    const mutableObjects = [...(this.moduleObjects?.keys() ?? [])].filter((member) => codesByMutableObject.has(member));
+    const hasPackage = this.bundle?.modules.some((module) => module.isPackage);
+    this.packageSnapshot =
+      hasPackage && mutableObjects.length > 0 ? callUntimed(() => new PackageSnapshot(mutableObjects)) : null;
     this.handlers = this.isController ? [undefined, callHook] : HANDLER_NAMES.map((name) => Reflect.get(object, name));
     const onMessage = this.handlers[Handler.MESSAGE];
     const { readsSender, bodyKeys } = onMessage === undefined ? WHOLE_MESSAGE : findProjection(onMessage);
@@ -135,6 +143,18 @@ export class Code {
     this.bodyReader = bodyKeys === null ? null : new BodyReader(bodyKeys);
     this.object = object;
     this.hasLastingChange = false;
+  }
+
+  /** Returns the result of state-guard.js, which reads the handlers once and `bundle.definition` in each run. @param {[any, () => any]} loaded */
+  guardBundle([bundle, callGuard]) {
+    const { modules, scopes, definition } = bundle;
+    this.bundle = { modules, scopes: [...scopes], definition };
+    const names = this.isController ? [] : GROUP_MEMBERS.names.filter((name) => typeof definition[name] === 'function');
+    const handlers = names.map((name) => [name, addPackageCheck(definition[name], name.endsWith('Briefcase'))]);
+    bundle.definition = { ...definition, ...Object.fromEntries(handlers) };
+    const guarded = callGuard();
+    bundle.definition = definition;
+    return guarded;
   }
 
   /** @param {string} name @param {unknown} member */
@@ -203,6 +223,14 @@ export class Definition {
     if (Object.isExtensible(object) && !this.code.moduleObjects?.has(object)) return undefined;
     if (builtInObjects.has(object)) return this.getTableOfId(BUILT_IN_PREFIX);
     return [this.getTableOfId('this'), this.getTableOfId('params')].find((table) => table.idsByObject.has(object));
+  }
+
+  /** Like `findTableOfObject`, but omits a package object that the current run has changed. @param {object} object */
+  findTableOfValue(object) {
+    const table = this.findTableOfObject(object);
+    return table !== undefined && this.code.isEndingRun && this.code.packageSnapshot?.hasChangedPart(object)
+      ? undefined
+      : table;
   }
 
   /** @param {string} id @returns {object | undefined} */

@@ -11,7 +11,7 @@ import { restoreWeakCollections } from './package-state.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
-import { convertBriefcase } from './replacement.js';
+import { convertBriefcase, discardPackageChanges } from './replacement.js';
 import { runEvent, runExpirations, runMessages } from './runs.js';
 import { resetEncoders, Slot } from './slot.js';
 import { collectTypeFeedback } from './type-feedback.js';
@@ -96,6 +96,7 @@ function runTask(slot, taskPosition) {
   words[STATEMENT] = 0;
   if (batch.announcesTasks) host.announceTask();
   localeMode.isFormat1 = definition.isFormat1;
+  if (slot.previousDefinition !== null) discardPackageChanges(slot.previousDefinition, definition);
   definition.ensureEvaluated();
   slot.codeObject ??= definition.code.object;
   if (slot.codeObject !== definition.code.object) throw REPEAT_RUNS;
@@ -158,6 +159,7 @@ function abortTask(item, message, stack) {
   if (slot) {
     slot.closeBriefcase();
     slot.store = null;
+    slot.definition.code.isEndingRun = false;
     slots[slotIndex] = null;
   }
   resetEncoders();

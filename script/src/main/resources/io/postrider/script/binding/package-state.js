@@ -47,7 +47,9 @@ function changesAttributes(object, key, descriptor) {
   const current = /** @type {any} */ (Object.getOwnPropertyDescriptor(object, key));
   return current === undefined
     ? !descriptor.configurable
-    : ['configurable', 'enumerable', 'writable', 'set'].some((name) => name in descriptor && descriptor[name] !== current[name]);
+    : ['configurable', 'enumerable', 'writable', 'set'].some(
+        (name) => name in descriptor && descriptor[name] !== current[name],
+      );
 }
 
 export function observePackageState() {

@@ -162,7 +162,7 @@ export class PagedTable extends LazyChain {
   recordKeys(page, keys) {
     if (this.materialized !== null) return;
     for (const key of keys) {
-      if (isObject(key) && this.store.definition.findTableOfObject(key) === undefined) {
+      if (isObject(key) && this.store.definition.findTableOfValue(key) === undefined) {
         this.index.set(this.getIndexKey(key), page);
         this.index.delete(key);
       } else if (page.content === null) this.index.set(key, page);

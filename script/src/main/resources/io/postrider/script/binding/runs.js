@@ -1,4 +1,5 @@
 // Calls the handlers of one task.
+import { checkBriefcase } from './briefcase-check.js';
 import { RangeCache } from './byte-reader.js';
 import { context as sharedContext, taskState } from './context.js';
 import { beginStep, controlWords, Phase, Word } from './control.js';
@@ -37,23 +38,12 @@ function readLong(view, position) {
   return high === 0 && low >= 0 ? low : high * 2 ** 32 + (low >>> 0);
 }
 
-function checkBriefcase() {
-  beginStep(Phase.COMMIT);
-  try {
-    task.slot.checkBriefcase();
-  } catch (error) {
-    // A limit fails the task's commit and not the run, so that the shard skips no message for it.
-    if (error instanceof RangeError) words[COMPLETED_COUNT] = task.runCount;
-    throw error;
-  }
-}
-
 /** Counts a completed run, and returns whether the task may start another. @param {number} endTick */
 function endRun(endTick) {
   checkIntrinsics();
   restoreWeakCollections();
   const { code } = task.slot.definition;
-  if (code.mayCreateUnstorableValue) checkBriefcase();
+  if (code.mayCreateUnstorableValue && code.packageSnapshot === null) checkBriefcase();
   words[COMPLETED_COUNT]++;
   task.runStartEffectBytes = task.effectBytes;
   if (code.hasLastingChange) {

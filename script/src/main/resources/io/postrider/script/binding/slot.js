@@ -123,6 +123,7 @@ export class Slot {
     wholeEncoder.definition = this.definition;
     wholeEncoder.start = output.position;
     wholeEncoder.hasPooledBytes = false;
+    wholeEncoder.hasPackageObject = false;
     try {
       wholeEncoder.writeRoot('briefcase', this.briefcase, new NativeMap());
     } catch (error) {
@@ -136,6 +137,7 @@ export class Slot {
     if (
       this.store !== null ||
       wholeEncoder.hasPooledBytes ||
+      wholeEncoder.hasPackageObject ||
       (this.countedBytes > 0 && decodedBytes > MAX_DECODED_BYTES)
     ) {
       this.store = null;

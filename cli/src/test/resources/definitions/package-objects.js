@@ -1,0 +1,20 @@
+import { assertEqual, compileGroup, formatHandler, readResult } from './support.js';
+
+const compileVersion = (/** @type {number} */ max) =>
+  compileGroup(
+    `import { fitLine, getDefaults, getInitialState } from 'fits'`,
+    `createBriefcase: ({ length }) => ({ fit: fitLine(3), state: getInitialState(), defaults: getDefaults(), text: 'x'.repeat(length) }),
+    ${formatHandler('[b.fit.slope, ++b.state.counts[0], getInitialState() === b.state, b.defaults.limits.max, getDefaults() === b.defaults]')}`,
+    {
+      'node_modules/fits/index.js': `const fit = { slope: 0 }, state = { counts: [0] }, defaults = { limits: { max: ${max} } };
+        export const fitLine = (x) => Object.assign(fit, { slope: 2 * x }), getInitialState = () => state, getDefaults = () => defaults;`,
+    },
+  );
+
+for (const length of [0, 5000]) {
+  const mailbox = createTestMailbox('m', { groups: await compileVersion(250), params: { length } });
+  assertEqual(readResult(mailbox), [6, 1, true, 250, true]);
+  assertEqual(readResult(mailbox), [6, 2, false, 250, true]);
+  mailbox.replaceGroup(await compileVersion(85));
+  assertEqual(readResult(mailbox), [6, 3, false, 250, false]);
+}
