@@ -89,12 +89,17 @@ public sealed interface Command {
     @Tag(60)
     record ChangeCodes(CodeTable.Change change) implements Command {}
 
-    /** Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard. {@code keepsNumbering} is false only in format 1. */
+    /**
+     * Expires idle state in one of {@link Sweeper#BUCKET_COUNT} parts of the shard.
+     *
+     * @param keepsNumbering false only in format 1
+     * @param period the number of the sweep period on the leader's wall clock, or 0 before format 3
+     */
     @Tag(5)
     record Sweep(
-            int bucket, boolean keepsNumbering, @Nullable StateDigest previousDigest) implements Command {
+            int bucket, boolean keepsNumbering, @Nullable StateDigest previousDigest, long period) implements Command {
         public Sweep(int bucket) {
-            this(bucket, true, null);
+            this(bucket, true, null, 0);
         }
     }
 

@@ -30,7 +30,11 @@ public final class Sweeper {
                 .sorted()
                 .toArray()) {
             Mailbox mailbox = Objects.requireNonNull(state.findForUpdate(mailboxId));
-            sweepMailbox(state, mailbox, command.keepsNumbering());
+            // The mailbox may have come from a shard whose clock is ahead.
+            if (command.period() == 0 || command.period() != mailbox.lastSweepPeriod) {
+                mailbox.lastSweepPeriod = command.period();
+                sweepMailbox(state, mailbox, command.keepsNumbering());
+            }
             sampler.addNumber(MailboxDigests.hashPositions(mailbox));
             mailboxes.add(mailbox);
         }

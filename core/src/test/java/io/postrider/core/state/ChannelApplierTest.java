@@ -69,7 +69,7 @@ class ChannelApplierTest {
     void expiredChannelKeepsItsNumberingExceptInLogsOfFormat1(boolean keepsNumbering, long expectedSequence) {
         shard.append(1, 1, 4);
         for (int minute = 0; minute < 2 * Limits.DEFAULT.idleChannelMinutes(); minute++) {
-            shard.apply(new Command.Sweep(Sweeper.getBucket(1), keepsNumbering, null));
+            shard.apply(new Command.Sweep(Sweeper.getBucket(1), keepsNumbering, null, 0));
         }
         ShardFixture restored = new ShardFixture(10);
         SnapshotReader reader = new SnapshotReader(restored.state);

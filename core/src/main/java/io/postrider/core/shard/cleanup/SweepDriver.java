@@ -46,7 +46,9 @@ public final class SweepDriver {
             // An idle shard collects its sweeps, which saves fsyncs and heartbeats. Their order in the log is
             // unchanged.
             int maxCount = Math.min(Sweeper.BUCKET_COUNT, Sweeper.BUCKET_COUNT * MAX_SWEPT_MAILBOXES / mailboxCount);
-            leadership.defer(new Command.Sweep(bucket, true, leadership.log.findDigest(bucket)), maxCount);
+            leadership.defer(
+                    new Command.Sweep(bucket, true, leadership.log.findDigest(bucket), slot / Sweeper.BUCKET_COUNT),
+                    maxCount);
         }
     }
 

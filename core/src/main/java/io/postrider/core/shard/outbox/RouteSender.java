@@ -128,8 +128,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     }
 
     /**
-     * A deleted mailbox releases the route before its name is free, so a send stays in doubt only if a forced delete could
-     * not reach this mailbox, or after a loss of data. Such a send must not also reach a new mailbox of the same name.
+     * A deleted mailbox releases the route before its name is free, so a send stays in doubt only after a loss of data.
+     * Such a send must not also reach a new mailbox of the same name.
      */
     @Override
     public void onFailed(Failure failure, boolean inDoubt) {
