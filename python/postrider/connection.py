@@ -48,6 +48,7 @@ class ConnectionPool:
         self._tls_context = ssl.create_default_context(cadata=certificate)
         self._locks_by_process: dict[int, threading.Lock] = {}
         self._process_id = os.getpid()
+        self._abandoned_request_ids: dict[tuple[int, str, str], dict[str, Any]] = {}
         self._url_index = 0
         self._fast_url_index = -1
         self._upload_rate = 0.0
@@ -134,19 +135,30 @@ class ConnectionPool:
             raise error
         return result
 
-    def call_with_retry(self, method: str, path: str, query: Mapping[str, Any], is_deduplicated: bool = False) -> Any:
+    def change_subscription(self, method: str, query: Mapping[str, Any]) -> Any:
+        """Opens or deletes once. After a failed call, the next one continues its session and so supersedes it."""
+        key = (os.getpid(), query["mailbox"], query["name"])
+        request_id = self._abandoned_request_ids.pop(key, {"sessionId": os.urandom(16).hex(), "requestSequence": 0})
+        request_id["requestSequence"] += 1
+        try:
+            return self.call_with_retry(method, "/v1/subscriptions", query, request_id)
+        except BaseException as error:
+            if not isinstance(error, PostriderError) or error.outcome == "unknown":
+                self._abandoned_request_ids[key] = request_id
+            raise
+
+    def call_with_retry(
+        self, method: str, path: str, query: Mapping[str, Any], request_id: dict[str, Any] | None = None
+    ) -> Any:
         """Repeats the call after retryable errors for up to `timeout_seconds`."""
-        request_id: dict[str, Any] = (
-            {"sessionId": os.urandom(16).hex(), "requestSequence": 1} if is_deduplicated else {}
-        )
         deadline = time.monotonic() + self.timeout_seconds
         failure_count = 0
         in_doubt = False
         while True:
             try:
-                return self.call_once(method, path, {**query, **request_id})
+                return self.call_once(method, path, {**query, **(request_id or {})})
             except PostriderError as error:
-                if is_deduplicated and error.outcome == "notApplied":
+                if request_id and error.outcome == "notApplied":
                     request_id["requestSequence"] += 1  # The mailbox would repeat its refusal.
                 in_doubt = in_doubt or error.outcome == "unknown"
                 if not error.retryable or time.monotonic() > deadline:

@@ -58,9 +58,7 @@ class Subscription:
 
     def __init__(self, pool: ConnectionPool, mailbox: str, name: str) -> None:
         self._pool = pool
-        result = pool.call_with_retry(
-            "POST", "/v1/subscriptions", {"mailbox": mailbox, "name": name}, is_deduplicated=True
-        )
+        result = pool.change_subscription("POST", {"mailbox": mailbox, "name": name})
         self._key = {"mailbox": mailbox, "name": name, "mailboxId": result["mailboxId"], "location": result["location"]}
         self._next_offset: int = result["nextOffset"]
         self._prefetch: _Prefetch | None = None
@@ -83,7 +81,7 @@ class Subscription:
 
     def delete(self) -> None:
         """Deletes the subscription, so that the mailbox no longer retains messages for it."""
-        self._pool.call_with_retry("DELETE", "/v1/subscriptions", self._key, is_deduplicated=True)
+        self._pool.change_subscription("DELETE", self._key)
 
     def _read_messages(self, wait_ms: int) -> tuple[list[Message], int]:
         """Returns the next messages and the offset after them."""

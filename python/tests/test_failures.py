@@ -137,6 +137,17 @@ threading.Thread.start = refuse_thread
         call_once(*requests["DELETE"])
         self.assertEqual(subscription.poll(), [])
 
+    def test_interrupted_delete_cannot_follow_later_calls(self) -> None:
+        subscription = self.client.open_subscription("python/failure/close", "interrupted")
+        with mock.patch.object(ConnectionPool, "call_once", autospec=True, side_effect=SystemExit) as recorder:
+            self.assertRaises(SystemExit, subscription.delete)
+        subscription.delete()
+        subscription = self.client.open_subscription("python/failure/close", "interrupted")
+        [arguments] = [call.args for call in recorder.call_args_list if call.args[2] == "/v1/subscriptions"]
+        with suppress(postrider.PostriderError):
+            ConnectionPool.call_once(*arguments)
+        self.assertEqual(subscription.poll(), [])
+
     def test_late_request_of_a_failed_channel_saves_nothing(self) -> None:
         def hold_request(send_request: Callable[[], Any]) -> Any:
             held_requests.append(send_request)

@@ -30,6 +30,9 @@ final class BulkRun<R> implements Cancellable {
 
     private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Changes nothing, since no subscription has this name, and supersedes the earlier requests of its session. */
+    private static final Operation FENCE = new Operation.DeleteSubscription("");
+
     private final Router router;
     private final SessionPool sessions;
     private final Call<?> call;
@@ -97,7 +100,7 @@ final class BulkRun<R> implements Cancellable {
     public void cancel() {
         cancelled = true;
         if (doneCount < items.size()) {
-            items.forEach(item -> item.step.cancel());
+            items.forEach(Item::cancelStep);
         }
     }
 
@@ -178,6 +181,7 @@ final class BulkRun<R> implements Cancellable {
         private Cancellable step = Cancellable.NONE;
         private @Nullable R result;
         private @Nullable PostriderException error;
+        private RequestId unansweredRequestId = RequestId.NONE;
         private int requestCount;
         private boolean changed;
         private boolean finished;
@@ -212,9 +216,16 @@ final class BulkRun<R> implements Cancellable {
 
         /** Like {@link #executeOperation}, but also passes a failure to {@code receiver}. */
         void attemptOperation(Operation operation, Consumer<OperationResult> receiver) {
+            RequestId abandoned =
+                    operation instanceof Operation.Deduplicated ? sessions.findAbandonedRequest(getName()) : null;
+            if (abandoned != null) {
+                fenceRequest(abandoned, operation, receiver);
+                return;
+            }
             ClusterAccess.OperationCallback callback = new ClusterAccess.OperationCallback() {
                 @Override
                 public void onResult(long mailboxId, OperationResult operationResult) {
+                    unansweredRequestId = RequestId.NONE;
                     receiver.accept(operationResult);
                 }
 
@@ -226,10 +237,39 @@ final class BulkRun<R> implements Cancellable {
                 }
             };
             RequestId id = operation instanceof Operation.Deduplicated ? allocateRequestId() : RequestId.NONE;
+            unansweredRequestId = id;
+            step = startOperation(id, operation, callback);
+        }
+
+        private OperationCall startOperation(
+                RequestId id, Operation operation, ClusterAccess.OperationCallback callback) {
             MailboxLocation location = mailbox.location();
-            step = location == null
+            return location == null
                     ? router.getOperations().executeByName(getName(), 0, id, operation, callback)
                     : router.getOperations().executeAt(getName(), location, id, operation, callback);
+        }
+
+        /** Keeps a late copy of {@code abandoned} from following {@code operation}, and then attempts that. */
+        private void fenceRequest(RequestId abandoned, Operation operation, Consumer<OperationResult> receiver) {
+            RequestId id = new RequestId(abandoned.sessionId(), abandoned.sequence() + 1);
+            step = startOperation(id, FENCE, (_, fenceResult) -> {
+                if (fenceResult instanceof Failure failure && failure.code().isRetryable()) {
+                    receiver.accept(failure);
+                } else {
+                    sessions.removeAbandonedRequest(getName(), abandoned);
+                    attemptOperation(operation, receiver);
+                }
+            });
+        }
+
+        private void cancelStep() {
+            if (!unansweredRequestId.equals(RequestId.NONE)
+                    && step instanceof PendingItem pending
+                    && pending.isInDoubt()) {
+                sessions.addAbandonedRequest(getName(), unansweredRequestId);
+                unansweredRequestId = RequestId.NONE;
+            }
+            step.cancel();
         }
 
         /** Returns where the last operation found the mailbox. */

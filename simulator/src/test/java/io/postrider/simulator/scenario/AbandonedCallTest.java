@@ -1,0 +1,72 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Delivers the request of a call after that has timed out and later calls have returned. */
+class AbandonedCallTest {
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+
+    @Test
+    void lateRequestCannotFollowTheLaterCallsOfItsClient() {
+        assertLateDeleteIsIgnored(scenario.operator);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
+    void lateRequestCannotFollowTheCallsOfAnotherClient() {
+        assertLateDeleteIsIgnored(scenario.cluster.addClient(Role.OPERATOR).operations());
+    }
+
+    private void assertLateDeleteIsIgnored(ClusterClient successor) {
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        ClusterClient client = scenario.operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(300));
+        Subscription subscription = scenario.cluster.await(client.openSubscription("rig", "pager"));
+        List<RequestFrame> heldFrames = new ArrayList<>();
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> {
+            RequestFrame request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame) : null;
+            if (request == null || !(request.request() instanceof DataRequest.Execute)) {
+                return true;
+            }
+            heldFrames.add(request);
+            return false;
+        };
+        scenario.cluster.getNetwork().addFilter(filter);
+        scenario.assertFailure(subscription.delete(), ErrorCode.TIMEOUT, "");
+        scenario.cluster.getNetwork().removeFilter(filter);
+
+        scenario.cluster.await(scenario.cluster
+                .await(successor.openSubscription("rig", "pager"))
+                .delete());
+        scenario.cluster.await(successor.openSubscription("rig", "pager"));
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        RequestFrame late = heldFrames.getFirst();
+        scenario.cluster
+                .addClient(Role.OPERATOR)
+                .router()
+                .callShard(late.shardId(), late.request(), response::complete);
+        scenario.cluster.await(response);
+
+        assertThat(scenario.cluster
+                        .await(successor.describeMailbox("rig"))
+                        .orElseThrow()
+                        .description()
+                        .subscriptions())
+                .hasSize(1);
+    }
+}
