@@ -11,6 +11,11 @@ public interface PageAllocator {
     /** Returns a little-endian buffer of at least {@code byteCount} bytes, backed by a file above the memory budget. */
     ByteBuffer allocatePage(int byteCount);
 
+    /** Returns whether a disk can damage the content of {@code page}. */
+    default boolean isFileBacked(ByteBuffer page) {
+        return true;
+    }
+
     void releasePage(ByteBuffer page);
 
     /** Returns the node's budget for the state that cannot go to a file. */

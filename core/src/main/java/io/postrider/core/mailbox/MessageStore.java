@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,12 +51,16 @@ public final class MessageStore {
     private static final class Page {
         final int index;
         final ByteBuffer buffer;
+        /** The size of the checksum after each record, which only a page in a file has. */
+        final int checksumBytes;
+
         int usedBytes;
         int age;
         boolean pinned;
         boolean sparse;
 
-        Page(int index, ByteBuffer buffer) {
+        Page(int index, ByteBuffer buffer, boolean isFileBacked) {
+            checksumBytes = isFileBacked ? Integer.BYTES : 0;
             this.index = index;
             this.buffer = buffer;
         }
@@ -87,6 +92,7 @@ public final class MessageStore {
                 .putLong(position + EventRecord.SEQUENCE, sequence);
         putName(buffer, position + EventRecord.HEADER_BYTES, sender);
         buffer.put(position + EventRecord.HEADER_BYTES + sender.length, body, bodyOffset, bodyLength);
+        writeChecksum(page, reference);
         return kind == Handler.MESSAGE ? reference : reference | NOT_MESSAGE;
     }
 
@@ -104,14 +110,16 @@ public final class MessageStore {
     }
 
     long addRecord(byte[] source, int offset, int length) {
-        long reference = allocateRecord(selectPage(length, false), length);
+        Page page = selectPage(length, false);
+        long reference = allocateRecord(page, length);
         getBuffer(reference).put(getPosition(reference), source, offset, length);
+        writeChecksum(page, reference);
         return source[offset + EventRecord.KIND] == Handler.MESSAGE.ordinal() ? reference : reference | NOT_MESSAGE;
     }
 
     public int getLength(long reference) {
         int length = (int) reference & FIELD_MASK;
-        return length != 0 ? length : getPage(reference).usedBytes;
+        return length != 0 ? length : getPage(reference).usedBytes - getPage(reference).checksumBytes;
     }
 
     /** Reads the first, middle and last byte of each record, so that their cache misses overlap. */
@@ -146,6 +154,28 @@ public final class MessageStore {
         int length = getLength(reference);
         int position = destination.reserve(length);
         getBuffer(reference).get(getPosition(reference), destination.getArray(), position, length);
+        verifyChecksum(reference);
+    }
+
+    private void writeChecksum(Page page, long reference) {
+        if (page.checksumBytes > 0) {
+            page.buffer.putInt(getPosition(reference) + getLength(reference), computeChecksum(reference));
+        }
+    }
+
+    /** The exception halts the node, which restores its pages from its log when it starts again. */
+    private void verifyChecksum(long reference) {
+        Page page = getPage(reference);
+        if (page.checksumBytes > 0
+                && page.buffer.getInt(getPosition(reference) + getLength(reference)) != computeChecksum(reference)) {
+            throw new IllegalStateException("a message in a scratch file has a wrong checksum; the disk is faulty");
+        }
+    }
+
+    private int computeChecksum(long reference) {
+        CRC32C crc = new CRC32C();
+        crc.update(getBuffer(reference).slice(getPosition(reference), getLength(reference)));
+        return (int) crc.getValue();
     }
 
     /** Returns the length of the released record. */
@@ -212,8 +242,11 @@ public final class MessageStore {
             return reference;
         }
         int length = getLength(reference);
-        long copy = allocateRecord(selectPage(length, true), length);
+        Page destination = selectPage(length, true);
+        long copy = allocateRecord(destination, length);
         getBuffer(copy).put(getPosition(copy), source.buffer, getPosition(reference), length);
+        verifyChecksum(reference);
+        writeChecksum(destination, copy);
         release(reference);
         return copy | (reference & NOT_MESSAGE);
     }
@@ -244,10 +277,12 @@ public final class MessageStore {
     /** Returns a page with space for {@code length} bytes. */
     private Page selectPage(int length, boolean forCompaction) {
         if (needsOwnPage(length)) {
-            return addPage(length);
+            return addPage(length + Integer.BYTES);
         }
         Page page = forCompaction ? compactionPage : appendPage;
-        return page == null || page.usedBytes + length > pageBytes ? replaceOpenPage(page, forCompaction) : page;
+        return page == null || page.usedBytes + length + page.checksumBytes > pageBytes
+                ? replaceOpenPage(page, forCompaction)
+                : page;
     }
 
     private boolean needsOwnPage(int length) {
@@ -258,7 +293,7 @@ public final class MessageStore {
         long reference = ((long) page.index << (2 * FIELD_BITS))
                 | ((long) page.usedBytes << FIELD_BITS)
                 | (needsOwnPage(length) ? 0 : length);
-        page.usedBytes += length;
+        page.usedBytes += length + page.checksumBytes;
         pageLiveBytes[page.index] += length;
         recordCount++;
         liveBytes += length;
@@ -286,7 +321,8 @@ public final class MessageStore {
             pageLiveBytes = IntArrays.grow(pageLiveBytes, pages.size());
             pageBuffers = ObjectArrays.grow(pageBuffers, pages.size());
         }
-        Page page = new Page(freeIndexes.popInt(), allocator.allocatePage(byteCount));
+        ByteBuffer buffer = allocator.allocatePage(byteCount);
+        Page page = new Page(freeIndexes.popInt(), buffer, allocator.isFileBacked(buffer));
         pages.set(page.index, page);
         pageBuffers[page.index] = page.buffer;
         chargeRecords();

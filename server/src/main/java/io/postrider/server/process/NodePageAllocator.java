@@ -111,6 +111,11 @@ public final class NodePageAllocator implements PageAllocator {
     }
 
     @Override
+    public synchronized boolean isFileBacked(ByteBuffer page) {
+        return filesByPage.containsKey(page);
+    }
+
+    @Override
     public HeapBudget getHeapBudget() {
         return HeapGuard.BUDGET;
     }

@@ -1,8 +1,13 @@
 package io.postrider.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.protocol.model.EventRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -58,6 +63,23 @@ class NodePageAllocatorTest {
         assertThat(Files.readAllLines(mappings))
                 .filteredOn(line -> line.contains(directory.toString()))
                 .hasSize(1);
+    }
+
+    @Test
+    void damagedRecordInAFileIsNotReturned() {
+        NodePageAllocator allocator = new NodePageAllocator(directory, 0);
+        // The store gets the same page again.
+        ByteBuffer page = allocator.allocatePage(1);
+        allocator.releasePage(page);
+        Inbox inbox = new Mailbox(1, "rig", new MessageStore(allocator)).inbox;
+        for (int length : List.of(100, NodePageAllocator.PAGE_BYTES - EventRecord.HEADER_BYTES)) {
+            inbox.addMessage(0, 1, new byte[0], new byte[length], 0, length);
+            assertThat(inbox.readRecord(inbox.getNextOffset() - 1)).hasSize(EventRecord.HEADER_BYTES + length);
+        }
+
+        page.put(EventRecord.HEADER_BYTES, (byte) 1);
+
+        assertThatThrownBy(() -> inbox.readRecord(inbox.getFirstOffset())).hasMessageContaining("checksum");
     }
 
     @Test

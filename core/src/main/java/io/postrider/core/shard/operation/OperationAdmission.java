@@ -118,10 +118,11 @@ final class OperationAdmission {
 
     private void logVerdicts(Map<Item, Operation> verdicts, Runnable onDone) {
         Map<Operation, List<Item>> itemsByVerdict = new LinkedHashMap<>();
+        Map<Item, Failure> unloggedRefusals = new LinkedHashMap<>();
         verdicts.forEach((item, verdict) -> {
             if (verdict instanceof Operation.Refuse refusal && !(item.operation instanceof Operation.Deduplicated)) {
                 // A channel that a late copy opens has no messages.
-                item.finish(refusal.failure());
+                unloggedRefusals.put(item, refusal.failure());
             } else if (verdict instanceof Operation.Refuse(Failure failure)
                     && failure.equals(HandlerEngine.WORKER_UNAVAILABLE)
                     && item.request.requestId().sessionId() < 0) {
@@ -131,15 +132,23 @@ final class OperationAdmission {
                 itemsByVerdict.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(item);
             }
         });
-        if (itemsByVerdict.isEmpty()) {
+        int[] remainingCount = {itemsByVerdict.size() + (unloggedRefusals.isEmpty() ? 0 : 1)};
+        if (remainingCount[0] == 0) {
             onDone.run();
         }
-        int[] remainingCount = {itemsByVerdict.size()};
-        itemsByVerdict.forEach((verdict, items) -> proposeOperation(verdict, items, () -> {
+        Runnable onStepDone = () -> {
             if (--remainingCount[0] == 0) {
                 leadership.execute(onDone);
             }
-        }));
+        };
+        itemsByVerdict.forEach((verdict, items) -> proposeOperation(verdict, items, onStepDone));
+        if (!unloggedRefusals.isEmpty()) {
+            // A deposed leader may have asked a controller that its successor has removed.
+            leadership.log.confirmLeadership(() -> {
+                unloggedRefusals.forEach(Item::finish);
+                onStepDone.run();
+            });
+        }
     }
 
     private void proposeOperation(Operation operation, List<Item> items, Runnable onApplied) {

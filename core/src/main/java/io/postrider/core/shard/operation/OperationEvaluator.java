@@ -51,16 +51,6 @@ public final class OperationEvaluator {
         forwarding = new ForwardingWait(leadership, scheduler);
     }
 
-    /** Accepted messages never change, so a deposed leader can return fewer of them but no wrong one. */
-    boolean toleratesStaleState(Item item) {
-        Mailbox mailbox = state.findMailbox(item.request.mailboxId());
-        if (!(item.operation instanceof Operation.Poll poll) || mailbox == null) {
-            return false;
-        }
-        Subscription subscription = mailbox.findSubscription(poll.name());
-        return subscription != null && SubscriptionApplier.checkReader(subscription, poll.owner()) == null;
-    }
-
     /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
     void evaluate(Item item) {
 

@@ -53,7 +53,7 @@ public final class OperationServer {
                 items.forEach(item -> item.finish(failure));
                 onStepDone.run();
             } else if (group.operation() instanceof Operation.Read) {
-                needsBarrier |= !items.stream().allMatch(evaluator::toleratesStaleState);
+                needsBarrier = true;
                 onStepDone.run();
             } else if (group.operation() instanceof Operation.OpenChannel open) {
                 new GenerationVerifier(leadership, admission).submitOpening(open, items, onStepDone);
