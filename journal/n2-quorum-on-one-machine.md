@@ -15,6 +15,8 @@ after a new node took the vacated machine.
 **Rejected.** Refusing the start needs the catalog, which may be down or on that same pair of nodes. The labels in memberships
 cannot be used, because they are the stale ones.
 
+**Limit.** If all three voters move into one failure domain, the shard stops and says so. It cannot commit its own repair.
+
 **Test.** `SharedMachineTest`.
 
 **Cost.** The length of the machine name in each response. While two voters share a machine, the shard needs the third one, also

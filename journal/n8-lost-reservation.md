@@ -10,6 +10,9 @@
 for those get `ReservationLost`. The source asks the directory whether the mailbox has moved on or was deleted. If not, the
 destination grants the same id again, once, and the copy starts over. The arrival then skips identifiers as a recovery does.
 
+A source that has waited over 5 s for the directory asks the destination again before it releases its copy, because the arrival may
+have been lost meanwhile (`mailboxArrivesAgainIfItsSourceWasWaitingForTheDirectory`).
+
 **Rejected.** Returning the mailbox to the source needs an abort after the departure, and invalidates the hints that senders hold.
 
 **Test.** `LostHistoryTest.departedMailboxArrivesIfItsReservationWasLost`. `departedMailboxDoesNotArriveAgainAfterItsDeletion`

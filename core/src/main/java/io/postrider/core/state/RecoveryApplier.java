@@ -2,6 +2,8 @@ package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Mailbox;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** Keeps a shard from using an identifier again that the history which a forced recovery has lost may have used. */
@@ -28,8 +30,10 @@ final class RecoveryApplier {
     /** All shards return to the same moment, so only the identifiers that clients hold can repeat. */
     static void recordRestore(ShardState state, Command.RecordRestore command) {
         state.recovery.copyTimeMs = command.copyTimeMs();
-        for (long mailboxId : state.copyMailboxIds()) {
-            Mailbox mailbox = Objects.requireNonNull(state.findForUpdate(mailboxId));
+        List<Mailbox> mailboxes = new ArrayList<>(state.getMailboxes());
+        mailboxes.forEach(state::prepareUpdate);
+        state.departures.values().forEach(departure -> mailboxes.add(departure.mailbox()));
+        for (Mailbox mailbox : mailboxes) {
             mailbox.skipLostIdentifiers();
             mailbox.lastChannelId += command.channelIdGap() & CHANNEL_ID_MASK;
         }

@@ -88,8 +88,8 @@ public final class DelayMonitor {
     }
 
     private void takeSample(long dueNanos) {
+        // A wait that spans several samples is known only at its end, so the previous one stands in for it.
         window.addSample(Math.max(lastWaitMs, getWaitMs()));
-        lastWaitMs = 0;
         sampleListener.run();
         if (!isWaiting) {
             isWaiting = true;

@@ -56,6 +56,9 @@ final class ShardReplica implements ConsensusListener {
     private boolean hasReceivedRaftMessage;
     private boolean isClosed;
 
+    /** Outlasts the term, because such a leader steps down. */
+    private boolean isInOneFailureDomain;
+
     /** {@code onUnusable} must discard this replica, whose data is damaged or whose log has removed it. */
     ShardReplica(ReplicaContext context, HostListener listener, Consumer<ShardReplica> onUnusable) {
         this.onUnusable = onUnusable;
@@ -143,10 +146,8 @@ final class ShardReplica implements ConsensusListener {
         if (waitReason != null && context.store().isDiskFull()) {
             waitReason += "; this node's disk is full, and a vote needs space";
         }
-        List<FollowerHealth> voters = listFollowers().stream()
-                .filter(follower -> follower.isVoter() && follower.isResponsive())
-                .toList();
-        if (!voters.isEmpty() && voters.stream().allMatch(FollowerHealth::isInLeaderDomain)) {
+        List<FollowerHealth> voters = listResponsiveVoters();
+        if (isInOneFailureDomain) {
             waitReason =
                     "all reachable voters are in one failure domain: start one of them in another, or bring a missing one back";
         }
@@ -210,6 +211,10 @@ final class ShardReplica implements ConsensusListener {
     }
 
     void onTick(long tickNumber) {
+        if (proposer != null) {
+            List<FollowerHealth> voters = listResponsiveVoters();
+            isInOneFailureDomain = !voters.isEmpty() && voters.stream().allMatch(FollowerHealth::isInLeaderDomain);
+        }
         if (consensus != null) {
             consensus.onTick(tickNumber);
         }
@@ -325,6 +330,7 @@ final class ShardReplica implements ConsensusListener {
     public void onCommitted(long commitIndex) {
         Membership previous = log.getCommittedMembership();
         log.setCommitIndex(commitIndex);
+        isInOneFailureDomain = false;
         lag.onLeaderCommitted(log.getTerm(), commitIndex);
         applier.scheduleBatch();
         if (log.getCommittedMembership() != previous) {
@@ -386,6 +392,12 @@ final class ShardReplica implements ConsensusListener {
 
     private List<FollowerHealth> listFollowers() {
         return consensus == null ? List.of() : consensus.listFollowers();
+    }
+
+    private List<FollowerHealth> listResponsiveVoters() {
+        return listFollowers().stream()
+                .filter(follower -> follower.isVoter() && follower.isResponsive())
+                .toList();
     }
 
     private long getReplicatedIndex() {

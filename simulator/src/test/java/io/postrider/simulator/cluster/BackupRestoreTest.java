@@ -26,11 +26,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients obtained between a backup and its restore. */
 class BackupRestoreTest {
     private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
-    private final List<Runnable> backups;
+    private List<Runnable> backups;
     private final Subscription reader;
 
     BackupRestoreTest() {
@@ -38,9 +39,7 @@ class BackupRestoreTest {
         reader = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
         fixture.runFor(2000);
         fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
-        backups = fixture.cluster.getMachines().stream()
-                .map(SimulatedMachine::captureDiskImage)
-                .toList();
+        backups = captureBackups();
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
     }
@@ -78,12 +77,25 @@ class BackupRestoreTest {
 
     @Test
     void readerFromBeforeTheRestoreSkipsNoMessage() {
+        checkReaderAcrossRestore();
+    }
+
+    private void checkReaderAcrossRestore() {
         sendMessages(5);
         assertThat(fixture.await(reader.poll(60_000))).hasSize(5);
         restoreBackup();
         sendMessages(8);
 
         assertThat(fixture.await(reader.poll(60_000))).hasSize(8);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
+    void readerSkipsNoMessageIfOneBackupIsRestoredTwice() {
+
+        restoreBackup();
+
+        checkReaderAcrossRestore();
     }
 
     private long createMailbox(String name) {
@@ -115,9 +127,16 @@ class BackupRestoreTest {
         fixture.cluster.waitUntil("the messages are acknowledged", () -> acknowledgedSequence.get() == count);
     }
 
+    private List<Runnable> captureBackups() {
+        return fixture.cluster.getMachines().stream()
+                .map(SimulatedMachine::captureDiskImage)
+                .toList();
+    }
+
     private void restoreBackup() {
         fixture.runFor(10_000);
         backups.forEach(Runnable::run);
+        backups = captureBackups();
         fixture.cluster.getMachines().forEach(machine -> machine.getDisks().forEach(SimulatedDisk::markAsCopy));
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery loses only what the surviving replica lacks, and {@code status} reports what remains to be done. */
 class LostHistoryTest extends RecoveryTestBase {
@@ -147,6 +148,21 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    void mailboxArrivesAgainIfItsSourceWasWaitingForTheDirectory() {
+        AtomicBoolean dropsUpdates = dropRequests(DirectoryRequest.UpdateLocations.class);
+
+        loseChanges(
+                () -> {
+                    moveMailbox(destinationShardId);
+                    fixture.cluster.getScheduler().scheduleMs(10_000, () -> dropsUpdates.set(false));
+                },
+                destinationShardId);
+
+        assertThat(countMailboxes()).isEqualTo(1);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    @Test
     void departedMailboxDoesNotArriveAgainAfterItsDeletion() {
         AtomicBoolean dropsMoveReports = new AtomicBoolean(true);
         fixture.cluster
@@ -215,6 +231,37 @@ class LostHistoryTest extends RecoveryTestBase {
 
         deleteMailbox(NAME);
         fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        fixture.waitUntilSettled();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
+    void deletionThatTheShardAndTheDirectoryLostStaysInEffect() {
+        loseChanges(() -> deleteMailbox(NAME), DIRECTORY_SHARD_ID, sourceShardId);
+
+        assertThat(countMailboxes()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
+    void messagesThatTheSurvivorLacksRemain() {
+        fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
+
+        loseChanges(() -> sendMessages(3), sourceShardId);
+
+        assertThat(fixture.describeMailbox(NAME).backlog()).isEqualTo(3);
+    }
+
+    @Test
+    void interruptedRecoveryIsReportedUntilItIsRepeated() {
+        AtomicBoolean dropsResumptions = dropRequests(DataRequest.ResumeShard.class);
+        assertThatThrownBy(() -> loseChanges(() -> {}, sourceShardId)).hasMessageContaining("recover made no progress");
+        assertThat(fixture.getStatus().reasons().toString()).contains("is suspended after a forced recovery");
+
+        dropsResumptions.set(false);
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        sendAndWait(1);
         fixture.waitUntilSettled();
     }
 

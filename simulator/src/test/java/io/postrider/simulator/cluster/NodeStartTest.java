@@ -2,10 +2,13 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeStartTest {
     private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
@@ -53,5 +56,31 @@ class NodeStartTest {
 
         fixture.await(fixture.getOperator().drain(Target.ofMachine(added.getName())));
         fixture.waitUntilSettled();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K31", withExceptions = AssertionError.class)
+    void shardsContinueIfOneMachineIsLostAndAnotherReboots() {
+        machine.destroy();
+        fixture.getMachine(1).cutPower();
+        fixture.getMachine(1).start();
+        fixture.runFor(30_000);
+
+        assertThat(fixture.cluster.findLeader(ShardIds.CATALOG)).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
+    void emptySeedThatIsCutOffFormsNoSecondCluster() {
+        List<SimulatedMachine> added = fixture.addSite("site-0", 2);
+        fixture.setSeeds(List.of(machine));
+        machine.installEmptyDisk();
+        fixture.getMachine(0).pause();
+        fixture.getMachine(1).pause();
+        machine.start();
+        added.forEach(SimulatedMachine::start);
+        fixture.runFor(30_000);
+
+        assertThat(machine.getNodes().getFirst().getReplicas()).isEmpty();
     }
 }

@@ -180,11 +180,12 @@ class RandomRecoveryTest {
         return states;
     }
 
-    /** Omits the departures that have arrived, and wait only for the directory. */
     private Set<String> listNamesOnLeaders() {
         Set<String> names = new TreeSet<>();
-        readLeaderStates().forEach(state -> state.getMailboxes().forEach(mailbox -> names.add(mailbox.name)));
-        fixture.getStatus().reports().forEach(report -> report.moves().forEach(move -> names.add(move.mailbox())));
+        for (ShardState state : readLeaderStates()) {
+            state.getMailboxes().forEach(mailbox -> names.add(mailbox.name));
+            state.departures.values().forEach(departure -> names.add(departure.mailbox().name));
+        }
         return names;
     }
 

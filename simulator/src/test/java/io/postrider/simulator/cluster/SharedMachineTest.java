@@ -51,6 +51,21 @@ class SharedMachineTest {
         fixture.assertMessagesRetained();
     }
 
+    @Test
+    void statusExplainsWhyThreeVotersOnOneMachineStop() {
+        restartOnMachine(fixture.getMachine(2), "machine-0");
+
+        for (int pollIndex = 0; pollIndex < 5; pollIndex++) {
+            fixture.runFor(130);
+            assertThat(fixture.getStatus().degradedShards())
+                    .isNotEmpty()
+                    .allMatch(shard -> shard.reason().contains("in one failure domain"));
+        }
+
+        restartOnMachine(fixture.getMachine(2), "machine-2");
+        fixture.assertMessagesRetained();
+    }
+
     private void restartOnMachine(SimulatedMachine machine, String machineName) {
         SimulatedNode node = machine.getNodes().getFirst();
         node.kill();

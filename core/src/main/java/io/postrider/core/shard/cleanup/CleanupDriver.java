@@ -20,6 +20,7 @@ import java.util.TreeMap;
 /** Reclaims replicated state: tells the directory of moves and deletions, and closes unused channels. */
 public final class CleanupDriver {
     private static final long BATCH_DELAY_MS = 2;
+    private static final long MAX_ARRIVAL_AGE_MS = 5000;
     private static final int MAX_BATCH_SIZE = 2048;
     private static final int MAX_BATCHED_DESTINATION_COUNT = 16;
 
@@ -38,11 +39,18 @@ public final class CleanupDriver {
         flush = new DeferredTask(leadership, BATCH_DELAY_MS, this::sendBatches);
     }
 
-    public void releaseDeparture(Departure departure) {
+    /** If the directory answers so late that a forced recovery may have lost the arrival, runs {@code onDelayed} instead. */
+    public void releaseDeparture(Departure departure, Runnable onDelayed) {
+        long deadlineMs = leadership.getMonotonicMs() + MAX_ARRIVAL_AGE_MS;
+        Runnable onUpdated = () -> {
+            if (leadership.getMonotonicMs() < deadlineMs) {
+                leadership.proposeLazily(new Command.Release(departure.getKey()));
+            } else {
+                onDelayed.run();
+            }
+        };
         String name = departure.mailbox().name;
-        addToBatch(name, () -> leadership.proposeLazily(new Command.Release(departure.getKey())))
-                .moved()
-                .add(new NamedLocation(name, departure.getDestination()));
+        addToBatch(name, onUpdated).moved().add(new NamedLocation(name, departure.getDestination()));
     }
 
     public void removeName(NamedLocation deletion, Runnable onRemoved) {

@@ -124,7 +124,7 @@ public final class MoveDriver {
     void onArrived(OutgoingMove move, Departure departure) {
         departedMoves.remove(move);
         leadership.counters.completedMoves++;
-        cleanup.releaseDeparture(departure);
+        cleanup.releaseDeparture(departure, () -> onDeparted(departure));
     }
 
     /** A negative answer cancels the reservation, so it must come from state that is known to be current. */
