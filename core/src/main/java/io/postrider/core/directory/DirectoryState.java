@@ -4,6 +4,7 @@ import io.postrider.core.code.CodeTable;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateMachine;
 import io.postrider.core.log.StateSampler;
+import io.postrider.core.mailbox.Interner;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
@@ -286,12 +287,19 @@ final class DirectoryState {
     /** Call it on an empty state. */
     StateMachine.SnapshotSink beginRestore() {
         CodeMapper resolver = codes.createResolver();
+        Interner interner = new Interner();
         return RecordSnapshots.createSink(PART_CODEC, part -> {
             switch (part) {
                 case Name name ->
                     names.addName(name.entry().name(), name.entry().location());
-                case Unconfirmed unconfirmed ->
-                    addUnconfirmed(unconfirmed.shardId(), resolver.mapInstallation(unconfirmed.installation()));
+                case Unconfirmed(int dataShardId, Installation item) ->
+                    addUnconfirmed(
+                            dataShardId,
+                            new Installation(
+                                    item.mailboxes(),
+                                    interner.internSpecs(resolver.mapGroups(item.groups())),
+                                    interner.internController(item.controller()),
+                                    item.specHash()));
                 case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
                 case Code code -> codes.addCode(code.code());
                 case Header header -> {

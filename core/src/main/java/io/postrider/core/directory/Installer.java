@@ -1,8 +1,8 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.context.ShardContext;
+import io.postrider.core.handler.CommitSizes;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest;
@@ -175,14 +175,9 @@ final class Installer {
     }
 
     private static long estimateBytes(Installation installation) {
-        String controller = installation.controller();
-        long byteCount = controller == null ? 0 : controller.length();
+        long byteCount = CommitSizes.measureSpec(installation.groups(), installation.controller());
         for (DataRequest.NamedId mailbox : installation.mailboxes()) {
             byteCount += mailbox.name().length() + 64L;
-        }
-        for (GroupSpec group : installation.groups()) {
-            byte[] params = group.params();
-            byteCount += group.code().content().length + (params == null ? 0L : params.length);
         }
         return byteCount;
     }

@@ -31,8 +31,9 @@ public final class CommitSizes {
         return byteCount;
     }
 
-    public static long measureGroups(List<GroupSpec> groups) {
-        return groups.stream().mapToLong(group -> group.code().content().length).sum();
+    public static long measureSpec(List<GroupSpec> groups, @Nullable String controller) {
+        return groups.stream().mapToLong(GroupSpec::getByteCount).sum()
+                + (controller == null ? 0 : controller.length());
     }
 
     private static long measureKey(BriefcaseChange.KeyChange key) {
@@ -40,11 +41,13 @@ public final class CommitSizes {
         return KEY_OVERHEAD_BYTES + key.key().length() + (value == null ? 0L : value.length);
     }
 
-    private static long measureContent(Effect effect) {
+    /** Returns the size of the text, code and params of an effect other than a send. */
+    public static long measureContent(Effect effect) {
         return switch (effect) {
             case Effect.Log log -> log.text().length();
-            case Effect.AttachGroups attach -> measureGroups(attach.groups());
-            case Effect.CreateMailbox create -> measureGroups(create.spec().groups());
+            case Effect.AttachGroups attach -> measureSpec(attach.groups(), null);
+            case Effect.CreateMailbox create ->
+                measureSpec(create.spec().groups(), create.spec().controller());
             default -> 0;
         };
     }

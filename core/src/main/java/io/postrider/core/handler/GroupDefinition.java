@@ -46,6 +46,10 @@ public record GroupDefinition(
         return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs, constantsTimeMs);
     }
 
+    public GroupDefinition withParams(byte @Nullable [] newParams) {
+        return new GroupDefinition(name, codeHash, code, newParams, onError, timeoutMs, constantsTimeMs);
+    }
+
     public GroupDefinition withConstantsTime(long timeMs) {
         return new GroupDefinition(name, codeHash, code, params, onError, timeoutMs, timeMs);
     }

@@ -137,6 +137,11 @@ public final class HeapBudget {
         return true;
     }
 
+    /** Returns the limit of the code and params of one mailbox. */
+    public long getMaxDefinitionBytes() {
+        return maxHeapBytes / 16;
+    }
+
     private long getMaxStateBytes() {
         return maxHeapBytes / 5;
     }

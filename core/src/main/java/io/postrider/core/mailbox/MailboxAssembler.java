@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the parts that a {@link MailboxWriter} produced, in their order. */
 public final class MailboxAssembler {
     private final Interner interner;
     private final Map<Integer, GroupDefinition> definitions = new HashMap<>();
+    private final Map<Integer, String> controllers = new HashMap<>();
     /** The writer sends code only with the first definition that has it. */
     private final Map<String, GroupCode> codesByHash = new HashMap<>();
 
@@ -40,12 +42,25 @@ public final class MailboxAssembler {
                 mailbox.inbox.addRecords(events.records());
             }
             case MailboxPart.Requests requests -> requests.entries().forEach(mailbox.requests::restore);
+            case MailboxPart.DetachedKeys keys -> mailbox.requests.restoreDetachedKeys(keys.sessionId(), keys.keys());
+            case MailboxPart.SharedResult shared ->
+                mailbox.requests.restore(new RequestLog.Entry(
+                        shared.requestId(),
+                        mailbox.requests.getEntry(shared.sourceSessionId()).result(),
+                        shared.ageMinutes()));
             case MailboxPart.OutboxRoutes routes -> {
                 Outbox outbox = new Outbox(mailbox, routes.counters());
                 routes.routes().forEach(image -> outbox.routes.put(image.destination(), new Route(image)));
                 mailbox.outbox = outbox;
             }
-            case MailboxPart.OutboxEntries entries -> entries.entries().forEach(mailbox.getOrCreateOutbox()::restore);
+            case MailboxPart.OutboxEntries entries ->
+                entries.entries()
+                        .forEach(entry -> mailbox.getOrCreateOutbox()
+                                .restore(new OutboxEntry(
+                                        entry.sendIndex(),
+                                        entry.causeOffset(),
+                                        entry.group(),
+                                        interner.internEffect(entry.effect()))));
             case MailboxPart.Log log -> {
                 mailbox.diagnostics = new Diagnostics(log.counters());
                 log.lines().forEach(mailbox.diagnostics::restoreLogLine);
@@ -80,7 +95,7 @@ public final class MailboxAssembler {
         mailbox.drainEndOffset = header.drainEndOffset();
         mailbox.ownControlCount = header.ownControlCount();
         mailbox.lastSweepPeriod = header.lastSweepPeriod();
-        mailbox.controller = header.controller();
+        mailbox.controller = resolveController(header);
         mailbox.specHash = header.specHash();
         mailbox.possibleSpecHashes = List.copyOf(header.possibleSpecHashes());
         mailbox.hasCheckedDeletion = header.hasCheckedDeletion();
@@ -120,5 +135,12 @@ public final class MailboxAssembler {
             definitions.put(reference.index(), interner.internDefinition(definition.withCode(code)));
         }
         return Objects.requireNonNull(definitions.get(reference.index()));
+    }
+
+    private @Nullable String resolveController(MailboxPart.Header header) {
+        String source = interner.internController(header.controller());
+        return header.controllerNumber() == 0
+                ? source
+                : controllers.computeIfAbsent(header.controllerNumber(), _ -> Objects.requireNonNull(source));
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface MailboxPart {
     Codec<MailboxPart> CODEC = Codec.ofStored(MailboxPart.class);
 
+    /** A {@code controllerNumber} above 0 stands for the controller of the first header with that number from one {@link MailboxWriter}. */
     @Tag(1)
     record Header(
             long epoch,
@@ -51,7 +52,8 @@ public sealed interface MailboxPart {
             long downstreamTimeoutMs,
             long drainEndOffset,
             long ownControlCount,
-            long lastSweepPeriod)
+            long lastSweepPeriod,
+            int controllerNumber)
             implements MailboxPart {}
 
     @Tag(2)
@@ -80,6 +82,14 @@ public sealed interface MailboxPart {
 
     @Tag(10)
     record DeadLetters(List<DeadLetter> letters) implements MailboxPart {}
+
+    /** Continues the briefcase in the {@code Detached} result of a session. */
+    @Tag(47)
+    record DetachedKeys(long sessionId, List<BriefcaseChange.KeyChange> keys) implements MailboxPart {}
+
+    /** An entry whose result is that of the earlier entry of {@code sourceSessionId}. */
+    @Tag(48)
+    record SharedResult(RequestId requestId, int ageMinutes, long sourceSessionId) implements MailboxPart {}
 
     record GroupImage(
             int id,

@@ -4,25 +4,32 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.MailboxPart.DefinitionReference;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Captures everything but the events of mailboxes as parts, which later changes do not affect. */
 public final class MailboxWriter {
     private static final GroupCode OMITTED_CODE = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[0], "", 0);
 
     static final int CHANNEL_BYTES = 48;
+    private static final int REQUEST_BYTES = 64;
 
     private final IdentityHashMap<GroupDefinition, Integer> definitionIndexes = new IdentityHashMap<>();
     private final Set<String> writtenCodeHashes = new HashSet<>();
+    private final Map<String, Integer> controllerNumbers = new HashMap<>();
     private final int partBytes;
     private final Consumer<MailboxPart> output;
     private final Predicate<GroupDefinition> omitsCode;
@@ -44,6 +51,39 @@ public final class MailboxWriter {
         return byteCount;
     }
 
+    /** Returns the approximate size of the parts of {@link #writeRemainder}. */
+    public static long estimateRemainderBytes(Mailbox mailbox) {
+        return mailbox.getUndeliveredBytes() + mailbox.requests.measureBriefcases();
+    }
+
+    /** Returns the size of the mailbox's definitions and controller that this writer has not written yet. */
+    public long estimateNewCodeBytes(Mailbox mailbox) {
+        String controller = mailbox.controller;
+        return (controller == null || controllerNumbers.containsKey(controller) ? 0 : controller.length())
+                + sumDefinitions(mailbox, this::measureIfNew);
+    }
+
+    /** Sums {@code sizeFunction} over the current and the pending definitions. */
+    public static long sumDefinitions(Mailbox mailbox, ToLongFunction<GroupDefinition> sizeFunction) {
+        long byteCount = 0;
+        for (Group group : mailbox.groups) {
+            byteCount += sizeFunction.applyAsLong(group.definition);
+            for (Group.Replacement replacement : group.getReplacements()) {
+                byteCount += sizeFunction.applyAsLong(replacement.definition());
+            }
+        }
+        return byteCount;
+    }
+
+    private long measureIfNew(GroupDefinition definition) {
+        return definitionIndexes.containsKey(definition)
+                ? 0
+                : definition.toSpec().getByteCount()
+                        - (writtenCodeHashes.contains(definition.codeHash())
+                                ? definition.code().getByteCount()
+                                : 0);
+    }
+
     /** Writes the header, briefcases and channels. */
     public void writeBulk(Mailbox mailbox) {
         writeHeader(mailbox);
@@ -57,7 +97,7 @@ public final class MailboxWriter {
 
     /** Writes the parts whose changes are not tracked. */
     public void writeRemainder(Mailbox mailbox) {
-        writeList(mailbox.requests.getEntries(), _ -> 64, MailboxPart.Requests::new);
+        writeRequests(mailbox.requests.getEntries());
         writeOutbox(mailbox);
         writeDiagnostics(mailbox);
     }
@@ -75,6 +115,47 @@ public final class MailboxWriter {
                 outbox.routes.forEach((_, route) -> entries.addAll(route.entries));
                 writeList(entries, OutboxEntry::getByteCount, MailboxPart.OutboxEntries::new);
             }
+        }
+    }
+
+    private void writeRequests(Collection<RequestLog.Entry> entries) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        List<RequestLog.Entry> smallEntries = new ArrayList<>();
+        IdentityHashMap<OperationResult, Long> sessionIdsByResult = new IdentityHashMap<>(0);
+        for (RequestLog.Entry entry : entries) {
+            if (entry.result() instanceof OperationResult.Detached detached) {
+                writeDetached(
+                        entry,
+                        detached,
+                        sessionIdsByResult.putIfAbsent(
+                                detached, entry.requestId().sessionId()));
+            } else {
+                smallEntries.add(entry);
+            }
+        }
+        writeList(
+                smallEntries,
+                entry -> REQUEST_BYTES
+                        + (entry.result() instanceof Failure failure
+                                ? failure.message().length()
+                                : 0),
+                MailboxPart.Requests::new);
+    }
+
+    private void writeDetached(
+            RequestLog.Entry entry, OperationResult.Detached detached, @Nullable Long sourceSessionId) {
+        if (sourceSessionId != null) {
+            output.accept(new MailboxPart.SharedResult(entry.requestId(), entry.ageMinutes(), sourceSessionId));
+        } else if (detached.briefcase() instanceof BriefcaseChange.Patch patch) {
+            output.accept(new MailboxPart.Requests(List.of(entry.withDetachedKeys(detached, List.of()))));
+            writeList(
+                    patch.keys(),
+                    Briefcase::measureKey,
+                    keys -> new MailboxPart.DetachedKeys(entry.requestId().sessionId(), keys));
+        } else {
+            output.accept(new MailboxPart.Requests(List.of(entry)));
         }
     }
 
@@ -110,6 +191,10 @@ public final class MailboxWriter {
                     group.hasDetachEffect,
                     group.detachFailure));
         }
+        int knownControllerCount = controllerNumbers.size();
+        int controllerNumber = mailbox.controller == null
+                ? 0
+                : controllerNumbers.computeIfAbsent(mailbox.controller, _ -> knownControllerCount + 1);
         output.accept(new MailboxPart.Header(
                 mailbox.epoch,
                 mailbox.inbox.getFirstOffset(),
@@ -119,7 +204,7 @@ public final class MailboxWriter {
                 mailbox.lastGroupId,
                 mailbox.lastTimerGeneration,
                 mailbox.deleting,
-                mailbox.controller,
+                controllerNumber > knownControllerCount ? mailbox.controller : null,
                 groups,
                 mailbox.subscriptions,
                 mailbox.moves,
@@ -139,7 +224,8 @@ public final class MailboxWriter {
                 mailbox.downstreamTimeoutMs,
                 mailbox.drainEndOffset,
                 mailbox.ownControlCount,
-                mailbox.lastSweepPeriod));
+                mailbox.lastSweepPeriod,
+                controllerNumber));
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

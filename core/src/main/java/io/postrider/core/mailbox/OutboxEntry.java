@@ -1,8 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.model.GroupSpec;
-import java.util.List;
 
 /**
  * A committed effect that awaits delivery.
@@ -39,16 +38,6 @@ public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect
 
     public static long measureEffect(Effect effect) {
         return OVERHEAD_BYTES
-                + switch (effect) {
-                    case Effect.Send send -> send.body().length;
-                    case Effect.AttachGroups attach -> measureGroups(attach.groups());
-                    case Effect.CreateMailbox create ->
-                        measureGroups(create.spec().groups());
-                    default -> 0L;
-                };
-    }
-
-    private static long measureGroups(List<GroupSpec> groups) {
-        return groups.stream().mapToLong(group -> group.code().content().length).sum();
+                + (effect instanceof Effect.Send send ? send.body().length : CommitSizes.measureContent(effect));
     }
 }

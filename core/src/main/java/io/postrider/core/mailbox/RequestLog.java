@@ -1,12 +1,18 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +24,14 @@ public final class RequestLog {
     private @Nullable Map<Long, Entry> entries;
 
     /** The result is null while the operation is in progress. */
-    public record Entry(RequestId requestId, @Nullable OperationResult result, int ageMinutes) {}
+    public record Entry(RequestId requestId, @Nullable OperationResult result, int ageMinutes) {
+        Entry withDetachedKeys(OperationResult.Detached detached, List<BriefcaseChange.KeyChange> keys) {
+            return new Entry(
+                    requestId,
+                    new OperationResult.Detached(new BriefcaseChange.Patch(true, keys), detached.unhandledCount()),
+                    ageMinutes);
+        }
+    }
 
     /** Returns the entry of this request, or of a later one of its session. */
     public @Nullable Entry find(RequestId requestId) {
@@ -50,6 +63,39 @@ public final class RequestLog {
             entries = new TreeMap<>();
         }
         entries.put(entry.requestId().sessionId(), entry);
+    }
+
+    Entry getEntry(long sessionId) {
+        return Objects.requireNonNull(Objects.requireNonNull(entries).get(sessionId));
+    }
+
+    /** The first call gives the briefcase a list of its own, so that the others need not copy it. */
+    void restoreDetachedKeys(long sessionId, List<BriefcaseChange.KeyChange> keys) {
+        Entry entry = getEntry(sessionId);
+        var result = (OperationResult.Detached) Objects.requireNonNull(entry.result());
+        var briefcase = (BriefcaseChange.Patch) Objects.requireNonNull(result.briefcase());
+        if (briefcase.keys().isEmpty()) {
+            restore(entry.withDetachedKeys(result, new ArrayList<>(keys)));
+        } else {
+            briefcase.keys().addAll(keys);
+        }
+    }
+
+    /** Returns the size of the briefcases in the results. */
+    long measureBriefcases() {
+        if (entries == null) {
+            return 0;
+        }
+        Set<BriefcaseChange> briefcases = Collections.newSetFromMap(new IdentityHashMap<>(0));
+        long byteCount = 0;
+        for (Entry entry : entries.values()) {
+            BriefcaseChange briefcase =
+                    entry.result() instanceof OperationResult.Detached result ? result.briefcase() : null;
+            if (briefcase != null && briefcases.add(briefcase)) {
+                byteCount += Briefcase.measureChange(briefcase);
+            }
+        }
+        return byteCount;
     }
 
     Collection<Entry> getEntries() {

@@ -59,9 +59,12 @@ public final class SpecHash {
                 List.of("array", list.stream().map(SpecHash::hashValue).toList());
             case null, default -> Collections.singletonList(value);
         };
+        return computeDigest(Values.encode(content)).getLong();
+    }
+
+    static ByteBuffer computeDigest(byte[] bytes) {
         try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(Values.encode(content)))
-                    .getLong();
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("every JDK provides SHA-256", exception);
         }

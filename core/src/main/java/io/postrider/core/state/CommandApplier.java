@@ -142,7 +142,7 @@ public final class CommandApplier {
                 if (item.mailboxId() > previousId) {
                     highestId = Math.max(highestId, item.mailboxId());
                     Mailbox mailbox = new Mailbox(item.mailboxId(), item.name(), state.store);
-                    mailbox.controller = installation.controller();
+                    mailbox.controller = state.interner.internController(installation.controller());
                     mailbox.specHash = installation.specHash();
                     mailbox.formatVersion = state.formatVersion >= 3 ? state.formatVersion : 0;
                     state.addMailbox(mailbox);

@@ -123,7 +123,8 @@ final class CommitApplier {
                                 log.text(),
                                 SHARD_LOG_BYTES / state.getMailboxes().size());
             default -> {
-                Route route = mailbox.getOrCreateOutbox().add(causeOffset, group.getName(), effect);
+                Route route = mailbox.getOrCreateOutbox()
+                        .add(causeOffset, group.getName(), state.interner.internEffect(effect));
                 if (route != null && !(deliversLocally && appends.tryDeliverLastSend(mailbox, route))) {
                     state.listener.onSendQueued(mailbox, route);
                 }

@@ -50,7 +50,7 @@ final class GroupLifecycle {
                 additions.add(definition);
             } else if (existing.isDetaching()) {
                 return Failures.describeSuspension(existing);
-            } else if (!existing.getLatestDefinition().isEquivalentTo(definition)) {
+            } else if (!state.interner.areEquivalent(existing.getLatestDefinition(), definition)) {
                 return new Failure(
                         ErrorCode.GROUP_CONFLICT,
                         "group '" + definition.name() + "' is attached to '" + mailbox.name
@@ -82,7 +82,7 @@ final class GroupLifecycle {
         GroupDefinition latest = group.getLatestDefinition();
         GroupDefinition definition = state.interner.define(spec, latest, state.limits);
         // Replacing with the same definition must not migrate again, so that a script can be run twice.
-        if (!latest.hasSameContent(definition)) {
+        if (!state.interner.haveSameContent(latest, definition)) {
             long offset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
             group.setReplacements(ImmutableLists.append(
                     group.getReplacements(), new Group.Replacement(offset, definition, keepsBriefcase)));
@@ -196,7 +196,9 @@ final class GroupLifecycle {
                 && (!operation.awaitResult() || (group.isDetaching() && group.detachRequests.isEmpty()));
         beginDetach(group);
         if (operation.force()) {
-            return removeGroup(group);
+            OperationResult result = removeGroup(group);
+            // The result of an effect is kept for days, and nothing reads its briefcase.
+            return operation.awaitResult() || state.getFormatVersion() < 3 ? result : OperationResult.COMPLETED;
         }
         if (!operation.awaitResult()) {
             return OperationResult.COMPLETED;

@@ -86,7 +86,7 @@ final class OperationApplier {
             case Operation.Delete delete -> deleteMailbox(mailbox, delete, requestId);
             case Operation.ReleaseRoute release -> outboxes.releaseRoute(mailbox, release);
             case Operation.SetController controller -> {
-                mailbox.controller = controller.source();
+                mailbox.controller = state.interner.internController(controller.source());
                 yield OperationResult.COMPLETED;
             }
             case Operation.OpenSubscription open -> SubscriptionApplier.openSubscription(mailbox, open);

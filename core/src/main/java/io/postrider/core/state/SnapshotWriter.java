@@ -152,7 +152,9 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
             @Nullable ByteWriter output) {
         // A small mailbox is encoded at once, so that the collector copies one array instead of dozens of objects.
         Inbox inbox = mailbox.inbox;
-        long byteCount = MailboxWriter.estimateBulkBytes(mailbox) + mailbox.getOutboxBytes();
+        long byteCount = MailboxWriter.estimateBulkBytes(mailbox)
+                + MailboxWriter.estimateRemainderBytes(mailbox)
+                + mailboxWriter.estimateNewCodeBytes(mailbox);
         boolean isSmall = byteCount - inbox.getByteCount() < MAX_SMALL_MAILBOX_BYTES && mailbox.diagnostics == null;
         boolean includesEvents = isSmall && byteCount < MAX_SMALL_MAILBOX_BYTES;
         encodedItems = !isSmall ? null : output == null ? earlyItems : output;

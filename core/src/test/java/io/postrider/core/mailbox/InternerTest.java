@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
@@ -21,6 +22,19 @@ class InternerTest {
         assertThat(interner.defineAll(specs.reversed(), Limits.DEFAULT))
                 .map(group -> group.name())
                 .containsExactly("second", "first");
+    }
+
+    /** The test changes the array to detect a second read. */
+    @Test
+    void largeParamsOfOneRequestAreReadOnce() {
+        byte[] params = new byte[10_000];
+        GroupSpec spec = new GroupSpec("limits", createSpec("limits", 1).code(), params, null, 0);
+        Interner interner = new Interner();
+        GroupDefinition definition = interner.define(spec, null, Limits.DEFAULT);
+
+        params[0]++;
+
+        assertThat(interner.define(spec, definition, Limits.DEFAULT)).isSameAs(definition);
     }
 
     private static GroupSpec createSpec(String name, int byteCount) {

@@ -20,4 +20,9 @@ public record GroupSpec(
         SUSPEND,
         DEAD_LETTER
     }
+
+    /** Returns the size of the code and the params. */
+    public long getByteCount() {
+        return code.getByteCount() + (params == null ? 0 : params.length);
+    }
 }

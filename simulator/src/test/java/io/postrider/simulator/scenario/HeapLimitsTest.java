@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
@@ -22,8 +26,10 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** State that grows without end on nodes with a tiny heap. */
@@ -104,6 +110,38 @@ class HeapLimitsTest {
 
         cluster.await(attachment);
         assertThat(rig.state.groups).hasSize(2);
+    }
+
+    @Test
+    void shortageRefusesLargeParamsCodeAndControllers() {
+        cluster.findLeader(rig.shardId).getNode().setLiveHeapBytes(HEAP_BYTES / 10 * 9);
+        String text = "x".repeat(1000);
+
+        for (CompletableFuture<?> call : List.of(
+                setParams(text),
+                scenario.operator.replaceGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", text), false),
+                scenario.operator.setController(ControllerScope.ofMailbox("rig"), text))) {
+
+            scenario.assertFailure(call, ErrorCode.LIMIT_EXCEEDED, "of live data");
+        }
+    }
+
+    @Test
+    void definitionsOfOneMailboxAreLimited() {
+        GroupCode code = HandlerRuntime.defineGroup("check", "version 1").code();
+        List<GroupSpec> groups = IntStream.range(0, 5)
+                .mapToObj(index -> new GroupSpec(
+                        "group-" + index, code, Values.encode(Map.of("table", new byte[4_000_000])), null, 0))
+                .toList();
+
+        for (GroupSpec group : groups.subList(0, 4)) {
+            cluster.await(scenario.operator.attachGroup(Selector.of("rig"), group));
+        }
+
+        scenario.assertFailure(
+                scenario.operator.attachGroup(Selector.of("rig"), groups.getLast()),
+                ErrorCode.LIMIT_EXCEEDED,
+                "bytes of code and params");
     }
 
     @Test
@@ -291,5 +329,10 @@ class HeapLimitsTest {
                 handler.accept(run);
             }
         });
+    }
+
+    private CompletableFuture<?> setParams(String text) {
+        return scenario.operator.setParams(
+                Selector.of("rig"), "check", _ -> Values.encode(Map.of("text", text)), false);
     }
 }

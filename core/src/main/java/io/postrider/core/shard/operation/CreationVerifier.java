@@ -52,7 +52,7 @@ final class CreationVerifier {
             if (group == null || group.isDetaching()) {
                 return "has no group '" + definition.name() + "'; use attachGroup";
             }
-            if (!group.getLatestDefinition().isEquivalentTo(definition)) {
+            if (!leadership.state.interner.areEquivalent(group.getLatestDefinition(), definition)) {
                 return "its group '" + definition.name() + "' has other code, params or options; use replaceGroup";
             }
         }
@@ -62,7 +62,7 @@ final class CreationVerifier {
                 return "also has the group '" + group.getName() + "'; use detachGroup";
             }
         }
-        return Objects.equals(mailbox.controller, creation.controller())
+        return Objects.equals(mailbox.controller, leadership.state.interner.internController(creation.controller()))
                 ? null
                 : "its controller differs; use setController";
     }

@@ -4,6 +4,7 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
@@ -74,7 +75,63 @@ public final class GrowthControl {
                             "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "
                                     + MAX_SUBSCRIPTION_COUNT);
         }
-        return operation instanceof Operation.AttachGroups ? budget.checkSpace() : null;
+        return switch (operation) {
+            case Operation.AttachGroups attach -> checkAttachment(mailbox, attach.groups());
+            case Operation.ReplaceGroup replace ->
+                checkReplacement(
+                        mailbox, replace.group().name(), replace.group().getByteCount());
+            case Operation.SetParams set -> checkReplacement(mailbox, set.group(), set.params().length);
+            case Operation.SetController(String source) when source != null -> reserveValue(mailbox, source.length());
+            default -> null;
+        };
+    }
+
+    private @Nullable Failure checkAttachment(Mailbox mailbox, List<GroupSpec> specs) {
+        Failure shortage = budget.checkSpace();
+        return shortage != null
+                ? shortage
+                : checkDefinitionBytes(
+                        mailbox,
+                        specs.stream()
+                                .filter(spec -> mailbox.findGroup(spec.name()) == null)
+                                .mapToLong(GroupSpec::getByteCount)
+                                .sum());
+    }
+
+    /** The first pending replacement and the repair of a suspended group may reduce the definitions, so they are exempt from that limit. */
+    private @Nullable Failure checkReplacement(Mailbox mailbox, String groupName, long byteCount) {
+        Group group = mailbox.findGroup(groupName);
+        Failure failure =
+                group == null || group.error != null || group.getReplacements().isEmpty()
+                        ? null
+                        : checkDefinitionBytes(mailbox, byteCount);
+        return failure != null ? failure : reserveValue(mailbox, byteCount);
+    }
+
+    /** A snapshot or move encodes all definitions of a mailbox in one array. */
+    private @Nullable Failure checkDefinitionBytes(Mailbox mailbox, long addedBytes) {
+        long byteCount = addedBytes
+                + MailboxWriter.sumDefinitions(
+                        mailbox, definition -> definition.toSpec().getByteCount());
+        long maxBytes = Math.max(
+                budget.getMaxDefinitionBytes(),
+                4L * leadership.context.getLimits().maxMessageBytes());
+        return addedBytes == 0 || byteCount <= maxBytes
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the groups and pending replacements of mailbox '" + mailbox.name + "' would have " + byteCount
+                                + " bytes of code and params; the limit on this node is " + maxBytes);
+    }
+
+    /** The replaced value does not count as freed, because other mailboxes may share it. */
+    private @Nullable Failure reserveValue(Mailbox mailbox, long byteCount) {
+        String reason = byteCount == 0 || budget.checkSpace() == null ? null : budget.reserveSpace(0, byteCount);
+        return reason == null
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "mailbox '" + mailbox.name + "' cannot store " + byteCount + " more bytes: " + reason);
     }
 
     /** Returns null if a group may change its number of timers to {@code count}, and otherwise the error message. */
