@@ -11,6 +11,8 @@
 - **Test:** `RepeatedRequestTest.copiesOfALargeRequestGetTheSameResponse`, and `SequenceClaimTest` for the state.
 - **Cost:** A second log entry for each HTTP send. Each HTTP channel holds 4 bytes per body of its latest request, and up to about 330 bytes
   more. Other bodies pass for a repeat with a probability of 2^-32.
+- **Measured:** Three alternating runs on four cores of a busy machine, before and after. Median latency of one body: 2.8-3.9 and 4.4-9.9 ms.
+  Python to one mailbox: 248,000-280,000 and 170,000-269,000 messages/s. To 2,000 mailboxes: 106,000-157,000 and 99,000-142,000.
 - **Not built:** A check in each run cannot refuse a request as a whole, because a retransmission splits it differently. One digest per
   request would refuse a retry with a smaller batch, which the Python client sends on a slow link. An id per HTTP attempt would report the
   retry of a proxy as new data.

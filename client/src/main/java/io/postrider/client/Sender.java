@@ -130,6 +130,21 @@ public final class Sender {
         });
     }
 
+    /** Returns the digest of the messages that {@code mailbox} has saved from this sender name, for {@code send --resume}. */
+    public CompletableFuture<OperationResult.SavedDigest> getSavedDigest(String mailbox) {
+        return services.runner().runCall("getSavedDigest", options, call -> {
+            checkOpen();
+            Arguments.checkMailboxName(mailbox, services.limits());
+            call.setStep(session.getSavedDigest(mailbox, (_, result) -> {
+                if (result instanceof OperationResult.SavedDigest digest) {
+                    call.complete(digest);
+                } else {
+                    call.finish((Failure) result);
+                }
+            }));
+        });
+    }
+
     /** Flushes, and then releases the sender's state. After a timeout, unacknowledged messages are discarded. */
     public CompletableFuture<Void> close() {
         return close(options);

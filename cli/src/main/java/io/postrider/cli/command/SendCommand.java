@@ -9,6 +9,8 @@ import io.postrider.client.Sender;
 import io.postrider.client.SenderOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MessageHash;
+import io.postrider.protocol.rpc.OperationResult.SavedDigest;
 import io.postrider.protocol.value.JsonValues;
 import java.io.IOException;
 import java.util.List;
@@ -69,6 +71,8 @@ public final class SendCommand implements Callable<Integer> {
             // Opening the channel first fences the earlier instance, so the last sequence is final.
             progressBar.awaitResult(sender.openChannels(List.of(mailbox)));
             long initialSequence = progressBar.awaitResult(sender.getLastSequence(mailbox));
+            SavedDigest saved =
+                    resumes ? progressBar.awaitResult(sender.getSavedDigest(mailbox)) : new SavedDigest(0, 0);
             acknowledgedSequence = initialSequence;
             Channel channel = sender.getChannel(mailbox);
             channel.setListener(sequence -> acknowledgedSequence = sequence);
@@ -80,7 +84,7 @@ public final class SendCommand implements Callable<Integer> {
             Runtime.getRuntime().addShutdownHook(signalHook);
             String failure;
             try {
-                failure = sendLines(channel, resumes ? initialSequence : 0);
+                failure = sendLines(channel, resumes ? initialSequence : 0, saved);
                 progressBar.awaitResult(sender.close());
             } catch (PostriderException exception) {
                 // Closing settles the buffered messages, so that the reported count is final.
@@ -102,14 +106,18 @@ public final class SendCommand implements Callable<Integer> {
     }
 
     /** Returns null at the end of the input, or the reason for stopping. */
-    private @Nullable String sendLines(Channel channel, long skipCount) throws IOException {
+    private @Nullable String sendLines(Channel channel, long skipCount, SavedDigest saved) throws IOException {
         Utf8LineReader reader = new Utf8LineReader(
                 System.in,
                 MAX_LINE_EXPANSION * connection.getClient().getLimits().maxMessageBytes());
         long messageCount = 0;
+        int digest = 0;
         try {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                if (!line.isBlank() && ++messageCount > skipCount) {
+                if (line.isBlank()) {
+                    continue;
+                }
+                if (++messageCount > skipCount) {
                     byte[] body = JsonValues.parseJson(line);
                     // Only a number is still valid JSON when it is truncated.
                     if (resumes && reader.hasEnded() && Character.isDigit(line.charAt(line.length() - 1))) {
@@ -117,6 +125,13 @@ public final class SendCommand implements Callable<Integer> {
                                 "the number may be truncated; with --resume it needs a line ending");
                     }
                     channel.send(body, 0, body.length);
+                } else if (messageCount > skipCount - saved.messageCount()) {
+                    byte[] body = JsonValues.parseJson(line);
+                    digest += MessageHash.computeHash(messageCount, body, 0, body.length);
+                    if (messageCount == skipCount && digest != saved.digest()) {
+                        return "the " + skipCount + " messages that sender '" + senderName
+                                + "' has saved differ from the first lines of the input; use another --sender";
+                    }
                 }
             }
             if (messageCount < skipCount) {

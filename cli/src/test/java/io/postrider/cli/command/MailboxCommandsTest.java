@@ -101,6 +101,17 @@ class MailboxCommandsTest {
     }
 
     @Test
+    void sendRefusesToResumeTheMessagesOfAnotherInput() {
+        cluster.runScript("const sender = openSender('probe'); sender.send('inbox', 1); sender.close();"
+                + " moveMailbox('inbox', { site: 'site-0' }); moveMailbox('inbox', { site: 'site-1' });");
+
+        assertThat(runWithInput("2\n3\n", "send", "inbox", "--sender", "probe", "--resume", cluster.getOption())
+                        .requireFailure())
+                .contains("differ from the first lines");
+        assertThat(readBodies()).containsExactly(1);
+    }
+
+    @Test
     void issuedFileWorksUntilItsTokenIsRevoked(@TempDir Path directory) throws IOException {
         String file = directory.resolve("probe.json").toString();
         String id = runCommand("token", "issue", "probe", "--send", "in*", "--output", file, cluster.getOption())

@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.OperationResult.SavedDigest;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one sender's messages to one mailbox. */
@@ -26,6 +27,10 @@ public final class Channel {
     /** Likewise, the number of its predicted messages. Not replicated. */
     int unselectedPredictedCount;
 
+    // Likewise, the components of its SavedDigest.
+    long unselectedDigestCount;
+    int unselectedDigest;
+
     // The sequence numbers at the last two sweeps give idleness and traffic at no cost per message.
     private long sweptSequence;
     private long earlierSweptSequence;
@@ -44,7 +49,9 @@ public final class Channel {
             int idleMinutes,
             boolean closed,
             @Nullable ClientId client,
-            @Nullable SequenceClaims claims) {}
+            @Nullable SequenceClaims claims,
+            long digestCount,
+            int digest) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -64,6 +71,8 @@ public final class Channel {
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
         closed = image.closed();
+        unselectedDigestCount = image.digestCount();
+        unselectedDigest = image.digest();
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
             claims = SequenceClaims.NONE;
@@ -83,7 +92,22 @@ public final class Channel {
         return mailbox == null ? unselectedSequence : mailbox.getLastSequence(this);
     }
 
+    public SavedDigest getSavedDigest() {
+        if (mailbox != null) {
+            mailbox.storeSelectedDigest();
+        }
+        return new SavedDigest(unselectedDigestCount, unselectedDigest);
+    }
+
+    /** Must precede the addition of this channel to its mailbox. */
+    public void inheritDigest(Channel predecessor) {
+        SavedDigest saved = predecessor.getSavedDigest();
+        unselectedDigestCount = saved.messageCount();
+        unselectedDigest = saved.digest();
+    }
+
     Image toImage() {
+        SavedDigest saved = getSavedDigest();
         return new Image(
                 id,
                 sender.identity(),
@@ -93,7 +117,9 @@ public final class Channel {
                 idleMinutes,
                 closed,
                 client,
-                claims);
+                claims,
+                saved.messageCount(),
+                saved.digest());
     }
 
     /** Returns the client if it may have undelivered messages. */

@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.SenderIdentity;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ public abstract class MailboxHotFields extends MailboxExecution {
     private int selectedChannelId;
     private long selectedSequence;
     private int selectedPredictedCount;
+    private long selectedDigestCount;
+    private int selectedDigest;
     private String selectedOwner = "";
     private byte[] selectedSenderName = NO_SENDER_NAME;
 
@@ -80,6 +83,19 @@ public abstract class MailboxHotFields extends MailboxExecution {
     public final void acceptMessage(long timeMs, long sequence, byte[] body, int bodyOffset, int bodyLength) {
         addMessage(timeMs, sequence, selectedSenderName, body, bodyOffset, bodyLength);
         selectedSequence = sequence;
+    }
+
+    /** Adds the message that the selected channel has just accepted to its digest. */
+    public final void digestMessage(byte[] body, int bodyOffset, int bodyLength) {
+        selectedDigest += MessageHash.computeHash(selectedSequence, body, bodyOffset, bodyLength);
+        selectedDigestCount++;
+    }
+
+    final void storeSelectedDigest() {
+        if (selectedChannel != null) {
+            selectedChannel.unselectedDigestCount = selectedDigestCount;
+            selectedChannel.unselectedDigest = selectedDigest;
+        }
     }
 
     /** Returns the last sequence number of the selected channel once its predicted messages are accepted. */
@@ -189,8 +205,11 @@ public abstract class MailboxHotFields extends MailboxExecution {
             selectedChannel.unselectedSequence = selectedSequence;
             selectedChannel.unselectedPredictedCount = selectedPredictedCount;
         }
+        storeSelectedDigest();
         selectedChannel = channel;
         if (channel != null) {
+            selectedDigestCount = channel.unselectedDigestCount;
+            selectedDigest = channel.unselectedDigest;
             selectedChannelId = channel.id;
             selectedSequence = channel.unselectedSequence;
             selectedPredictedCount = channel.unselectedPredictedCount;

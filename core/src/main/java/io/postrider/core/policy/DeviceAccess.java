@@ -28,8 +28,8 @@ public final class DeviceAccess {
                         open.client(),
                         open.replaced(),
                         open.forgedGenerations());
-            case Operation.GetChannel(SenderIdentity sender) ->
-                new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())));
+            case Operation.GetChannel(SenderIdentity sender, boolean returnsDigest) ->
+                new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())), returnsDigest);
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
             case Operation.OpenSubscription(String name, boolean temporary, String owner, String reader) ->

@@ -178,6 +178,9 @@ final class AppendApplier {
                 } else {
                     mailbox.acceptMessage(timeMs, sequence, array, position, length);
                 }
+                if (state.getFormatVersion() >= 3) {
+                    mailbox.digestMessage(array, position, length);
+                }
             }
             position += length;
         }

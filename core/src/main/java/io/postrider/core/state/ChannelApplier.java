@@ -34,10 +34,12 @@ final class ChannelApplier {
             // A new channel id fences the earlier generation, whose numbering continues.
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
             SequenceClaims claims = channel == null || channel.claims == null ? SequenceClaims.NONE : channel.claims;
-            if (channel != null) {
-                mailbox.removeChannel(channel.id);
-            }
+            Channel predecessor = channel;
             channel = new Channel(++mailbox.lastChannelId, interner.internSender(sender), lastSequence);
+            if (predecessor != null) {
+                channel.inheritDigest(predecessor);
+                mailbox.removeChannel(predecessor.id);
+            }
             channel.claims = open.forgedGenerations() == null ? null : claims.truncateTo(lastSequence);
             mailbox.putChannel(channel);
         }

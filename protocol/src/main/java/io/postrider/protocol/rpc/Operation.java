@@ -62,9 +62,13 @@ public sealed interface Operation {
         }
     }
 
-    /** Returns the {@code ChannelState} of any generation of the sender, with zeros if there is none. */
+    /** Returns the {@code ChannelState} or {@code SavedDigest} of any generation of the sender, with zeros if there is none. */
     @Tag(3)
-    record GetChannel(SenderIdentity sender) implements Read {}
+    record GetChannel(SenderIdentity sender, boolean returnsDigest) implements Read {
+        public GetChannel(SenderIdentity sender) {
+            this(sender, false);
+        }
+    }
 
     /** Returns {@code Located}, and waits for a mailbox that is about to arrive. */
     @Tag(4)

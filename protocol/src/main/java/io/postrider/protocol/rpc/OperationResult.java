@@ -20,6 +20,7 @@ public sealed interface OperationResult
                 OperationResult.NotHere,
                 OperationResult.ChannelState,
                 OperationResult.Claimed,
+                OperationResult.SavedDigest,
                 OperationResult.Located,
                 OperationResult.Described,
                 OperationResult.Detached,
@@ -62,6 +63,10 @@ public sealed interface OperationResult
      */
     @Tag(60)
     record Claimed(ClaimVerdict verdict, long lastSequence, long unverifiedSequence) implements OperationResult {}
+
+    /** The sum of the {@code MessageHash} of a sender's last {@code messageCount} messages: all that were saved in format 3. */
+    @Tag(61)
+    record SavedDigest(long messageCount, int digest) implements OperationResult {}
 
     /** How the bodies of a claim compare with those that already have their sequences. */
     enum ClaimVerdict {

@@ -130,6 +130,12 @@ public final class SenderSession {
         });
     }
 
+    /** Reports the {@code SavedDigest} that {@code mailbox} has for this sender. */
+    public Cancellable getSavedDigest(String mailbox, ClusterAccess.OperationCallback callback) {
+        Operation operation = new Operation.GetChannel(getIdentity(), true);
+        return context.operations.executeByName(mailbox, 0, RequestId.NONE, operation, callback);
+    }
+
     private void addQueriedChannel(String mailbox, long mailboxId, int channelId) {
         queriedChannels.putLast(
                 mailbox,

@@ -112,7 +112,7 @@ public final class OperationEvaluator {
                         : result;
             }
             case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
-            case Operation.GetChannel get -> readChannel(mailbox, get.sender());
+            case Operation.GetChannel get -> readChannel(mailbox, get.sender(), get.returnsDigest());
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
@@ -219,15 +219,18 @@ public final class OperationEvaluator {
         return false;
     }
 
-    private static OperationResult readChannel(Mailbox mailbox, SenderIdentity sender) {
+    private static OperationResult readChannel(Mailbox mailbox, SenderIdentity sender, boolean returnsDigest) {
         Channel channel = mailbox.channels.findBySender(sender);
         if (channel == null) {
-            return new OperationResult.ChannelState(0, 0, 0);
+            return returnsDigest ? new OperationResult.SavedDigest(0, 0) : new OperationResult.ChannelState(0, 0, 0);
         }
         SenderIdentity current = channel.sender.identity();
         OperationResult refusal = Ownership.checkInstance(current, sender);
-        return refusal != null
-                ? refusal
+        if (refusal != null) {
+            return refusal;
+        }
+        return returnsDigest
+                ? channel.getSavedDigest()
                 : new OperationResult.ChannelState(
                         channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
     }
