@@ -122,6 +122,8 @@ class DiskFaultsTest {
                 .toList();
         scenario.startTraffic(stream, 5000);
         disks.forEach(allowsOverwrites ? disk -> disk.limitFreeBytes(0) : SimulatedDisk::refuseAllWrites);
+        // Exceeds the preallocated segments before the nodes notice that their disks are full.
+        stream.sendMessage(64 << 10);
         scenario.scheduler.runFor(5000);
         assertThat(disks).allMatch(disk -> disk.getRefusedWriteCount() > 0);
         assertThat(scenario.countRefusals(DataResponse.Reason.DISK_FULL)).isPositive();

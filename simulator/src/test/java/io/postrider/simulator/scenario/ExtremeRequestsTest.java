@@ -110,12 +110,42 @@ class ExtremeRequestsTest {
             });
         }
         for (int index = 0; index < REQUESTS_PER_ROUND; index++) {
-            RandomRequests.AddressedRequest addressed = requests.createRequest();
-            client.router().callShard(addressed.shardId(), addressed.request(), response -> {
-                if (response instanceof DataResponse.Executed executed) {
-                    executed.results().forEach(result -> resultTypes.add(result.getClass()));
-                }
-            });
+            sendRequest(client, requests, requests.createRequest());
+        }
+    }
+
+    private void sendRequest(
+            SimulatedClient client, RandomRequests requests, RandomRequests.AddressedRequest addressed) {
+        client.router().callShard(addressed.shardId(), addressed.request(), response -> {
+            if (response instanceof DataResponse.Executed executed) {
+                executed.results().forEach(result -> resultTypes.add(result.getClass()));
+                claimOpenedChannel(client, requests, addressed, executed);
+            }
+        });
+    }
+
+    /** A claim with a random sender and channel id is almost always refused before its hashes are read. */
+    private void claimOpenedChannel(
+            SimulatedClient client,
+            RandomRequests requests,
+            RandomRequests.AddressedRequest addressed,
+            DataResponse.Executed executed) {
+        if (!executed.results().isEmpty()
+                && executed.results().getFirst() instanceof OperationResult.ChannelState channel
+                && addressed.request() instanceof DataRequest.Execute execute
+                && execute.groups().getFirst().operation() instanceof Operation.OpenChannel open) {
+            Operation claim = new Operation.ClaimSequences(
+                    open.sender(),
+                    channel.channelId(),
+                    channel.lastSequence() + 1,
+                    requests.createValue(Operation.ClaimSequences.class).hashes());
+            sendRequest(
+                    client,
+                    requests,
+                    new RandomRequests.AddressedRequest(
+                            addressed.shardId(),
+                            new DataRequest.Execute(List.of(new DataRequest.OperationGroup(
+                                    claim, execute.groups().getFirst().items())))));
         }
     }
 }
