@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Test;
 
 /** A replica that has applied entries of an earlier format becomes the leader, and runs handlers before the migration applies. */
 class EarlierFormatTest {
-    private static final long MAILBOX_ID = 1L << 40;
+    /** A shard ignores an id below those that it has installed. */
+    private static final long MAILBOX_ID = 1L << 60;
 
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3), Set.of());
     private final MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(0), "check");
