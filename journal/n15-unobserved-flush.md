@@ -5,14 +5,14 @@ every later call succeeded.
 
 **Cause.** A failure counted as reported when it failed a future, even one that nobody read again.
 
-**Fix.** `ObservedFuture` counts it only when `join` or `get` throws it, or the future has a dependent stage.
-`PostriderClient.close` also throws the unobserved failure of a sender's `close`.
+**Fix.** `ObservedFuture` counts it only when `join` or `get` throws it or a callback receives it, also on a derived stage.
+`PostriderClient.close` also throws the unobserved failure of a sender's `close`. After `allOf`, a failure is thrown once more.
 
 **Rejected.** Cancelling the flush when `get` times out, because callers may wait again. Keeping every failure for ever, because a
 sender must be usable after it has reported one.
 
-**Limit.** A dependent stage that the application ignores hides the failure, as it does any exception. After `allOf`, the failure
-is thrown once more.
+**Failed attempt.** The first fix counted any dependent stage. A second tester (a model) showed that `thenRun(...).get(timeout)`
+still hid the failure, and that `completeOnTimeout` now did.
 
 **Test.** `SenderTest.failureThatNoCallerHasSeenIsReportedAgain`. It failed without the fix, as did the reproduction on node
 processes; both pass with it.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a call that reports discarded messages. Its failure counts as reported only once the application has
  * observed it, because a caller whose {@code get} has timed out may never look at the future again.
  */
-final class ObservedFuture extends CompletableFuture<Void> {
+final class ObservedFuture extends ObservedStage<Void> {
     private @Nullable CompletableFuture<Void> call;
     private @Nullable Runnable onObserved;
     private boolean isObserved;
@@ -20,7 +20,13 @@ final class ObservedFuture extends CompletableFuture<Void> {
     /** Makes this future end like {@code source}. */
     ObservedFuture followCall(CompletableFuture<Void> source) {
         call = source;
-        var _ = source.handle((_, failure) -> failure == null ? complete(null) : super.completeExceptionally(failure));
+        var _ = source.whenComplete((_, failure) -> {
+            if (failure == null) {
+                super.complete(null);
+            } else if (!source.isCancelled()) {
+                super.completeExceptionally(failure);
+            }
+        });
         return this;
     }
 
@@ -45,57 +51,29 @@ final class ObservedFuture extends CompletableFuture<Void> {
     }
 
     @Override
+    public boolean complete(Void result) {
+        abortCall();
+        return super.complete(null);
+    }
+
+    @Override
     public boolean completeExceptionally(Throwable failure) {
-        synchronized (this) {
-            if (!isDone()) {
-                isAborted = true;
-                onObserved = null;
+        abortCall();
+        return super.completeExceptionally(failure);
+    }
+
+    private synchronized void abortCall() {
+        if (!isDone()) {
+            isAborted = true;
+            onObserved = null;
+            if (call != null) {
+                call.cancel(false);
             }
         }
-        boolean hasCompleted = super.completeExceptionally(failure);
-        if (call != null) {
-            call.cancel(false);
-        }
-        return hasCompleted;
-    }
-
-    /** Called for each dependent stage. */
-    @Override
-    public <U> CompletableFuture<U> newIncompleteFuture() {
-        markObserved();
-        return new CompletableFuture<>();
     }
 
     @Override
-    public Void join() {
-        try {
-            return super.join();
-        } finally {
-            markObserved();
-        }
-    }
-
-    @Override
-    public Void get() throws InterruptedException, ExecutionException {
-        try {
-            return super.get();
-        } catch (ExecutionException exception) {
-            markObserved();
-            throw exception;
-        }
-    }
-
-    @Override
-    public Void get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
-        try {
-            return super.get(timeout, unit);
-        } catch (ExecutionException exception) {
-            markObserved();
-            throw exception;
-        }
-    }
-
-    private synchronized void markObserved() {
+    synchronized void markObserved() {
         isObserved = true;
         if (onObserved != null) {
             onObserved.run();

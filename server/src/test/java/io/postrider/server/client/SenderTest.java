@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +111,20 @@ class SenderTest extends ClientFixture {
         sender.send(getChild("missing"), 2);
         waitUntilDone(sender.close());
         assertThrowsWith(ErrorCode.MAILBOX_NOT_FOUND, other::close);
+    }
+
+    @Test
+    void onlyAStageThatReceivesTheFailureCountsAsItsReport() throws InterruptedException {
+        Sender sender = client.openSender().join();
+        sender.send(getChild("missing"), 1);
+        waitUntilDone(sender.flush().thenRun(() -> {}).orTimeout(1, TimeUnit.HOURS));
+        waitUntilDone(sender.flush().completeOnTimeout(null, 1, TimeUnit.HOURS));
+        assertFailsWith(ErrorCode.MAILBOX_NOT_FOUND, sender.flush().thenRun(() -> {}));
+        sender.flush().join();
+
+        sender.send(getChild("missing"), 2);
+        sender.flush().exceptionally(_ -> null).join();
+        sender.flush().join();
     }
 
     private static void waitUntilDone(Future<?> future) throws InterruptedException {
