@@ -38,7 +38,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "postrider",
         description = "Replicated mailboxes that move between machines.",
-        version = "postrider 0.5.0",
+        version = "postrider 0.6.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
