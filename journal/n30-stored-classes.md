@@ -14,3 +14,6 @@ The stored format is unchanged. An instance that 0.5.0 has already given another
 **Cost.** A replacement scans the encoded briefcase, evaluates the old code if it finds an id, and replicates the rewritten pages. Not measured.
 
 **Test.** `definitions/replacement.js` in `HandlerModulesTest`, and `definitions/differential.js` in `ClusterModulesTest`.
+
+**A missed path.** `resumeGroup` with `skip` installed the new code without a worker's task, so the first fix still changed classes there (`ClusterModulesTest.skippedMigrationKeepsStoredClasses`).
+In format 3 it now skips only `migrateBriefcase`, and accepts the loss of a class. If the conversion itself then fails and is skipped too, the ids stay unconverted.

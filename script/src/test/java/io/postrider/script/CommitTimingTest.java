@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit between two runs must not decide whether the second one fails. */
 class CommitTimingTest {
@@ -64,6 +65,15 @@ class CommitTimingTest {
             assertThat(((Map<?, ?>) group.getBriefcase()).get("count")).isEqualTo(5000);
             assertThat(group.handle(Double.POSITIVE_INFINITY)).isInstanceOf(TaskResult.Failed.class);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K19", withExceptions = AssertionError.class)
+    void transientExcessFailsWithEveryScheduleOfCommitsOrWithNone() {
+        String source = "{ onMessage({ body }, ctx) { ctx.briefcase = new Array(body); } }";
+        assertThat(ReloadComparison.countFailingSchedules(
+                        Fixtures.defineGroup(source), List.of(1_000_000_000, 0), "[]"))
+                .isIn(0, 2);
     }
 
     /** A shard skips no message if all runs of the task completed. */

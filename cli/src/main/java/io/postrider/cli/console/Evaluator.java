@@ -1,6 +1,7 @@
 package io.postrider.cli.console;
 
 import io.postrider.cli.io.Output;
+import io.postrider.cli.module.ModuleLoader;
 import io.postrider.cli.module.TopLevelAwait;
 import io.postrider.cli.runtime.ControlRuntime;
 import java.util.ArrayList;
@@ -116,6 +117,8 @@ final class Evaluator {
     }
 
     private static Source createSource(String code) {
-        return Source.newBuilder("js", code, "console").cached(false).buildLiteral();
+        return Source.newBuilder("js", code, ModuleLoader.CONSOLE_SOURCE_NAME)
+                .cached(false)
+                .buildLiteral();
     }
 }

@@ -71,7 +71,7 @@ final class BundlePrinter extends DefinitionPrinter {
         staticMembers = ObjectIndex.ofClasses(inspector, ownerClasses == null ? List.of() : ownerClasses);
         bundle = new Bundle(loader);
         modules = loader.listShippableModules();
-        builtIns = ObjectIndex.ofBuiltIns(inspector);
+        builtIns = ObjectIndex.ofBuiltIns(inspector, functions);
         moduleObjects = ObjectIndex.ofModules(inspector, modules, ownerClasses != null);
         shippedObjects = ObjectIndex.ofModules(inspector, List.of(), false);
     }

@@ -110,17 +110,20 @@ final class FunctionReader {
         Reference reference =
                 referencesBySource.get(file, () -> indexReferences(file)).get(offset);
         Scope.Variable variable = reference == null ? null : reference.findVariable();
-        if (variable == null && DefinitionChecker.GLOBAL_NAMES.contains(name)) {
+        boolean isConsoleInput = file.getName().equals(ModuleLoader.CONSOLE_SOURCE_NAME);
+        boolean isGlobal = DefinitionChecker.GLOBAL_NAMES.contains(name);
+        if (variable == null && isGlobal && !(isConsoleInput && isRedefinedGlobal(name))) {
             return null;
         }
         LoadedModule module = loader.findModule(file);
         Value value = null;
         if (module != null && variable != null && variable.scope.isTopLevel()) {
             value = module.findVariable(name);
-        } else if (file.getPath() == null
+        } else if (isConsoleInput
+                && reference != null
                 && (variable == null || variable.scope.isTopLevel())
                 && !name.equals("this")) {
-            value = findConsoleVariable(name);
+            value = isGlobal ? evaluateInConsole(name) : findConsoleVariable(name);
         }
         if (value == null) {
             String advice = "declare it with const at the top level before the definition, or pass it in params";
@@ -140,6 +143,19 @@ final class FunctionReader {
                     + "' is not a const; declare it with const, pass it in params, or keep it in the briefcase");
         }
         return value;
+    }
+
+    /** Returns whether a console input has declared or assigned a variable with the name of a built-in global. */
+    private boolean isRedefinedGlobal(String name) {
+        Value globals = context.eval("js", "this");
+        Value isProperty = evaluateInConsole("Object.is(" + name + ",this." + name + ")");
+        return isUserFunction(inspector.getValue("getProperty", globals, name))
+                || (isProperty != null && !isProperty.asBoolean());
+    }
+
+    boolean isUserFunction(Value value) {
+        return hasSource(value)
+                && !value.getSourceLocation().getSource().getName().equals(SourceMap.RUNTIME_FILE);
     }
 
     /** Returns a variable that an earlier input declared. The built-in globals are properties that can be deleted. */

@@ -17,11 +17,16 @@ final class ObjectIndex<T> {
         table = inspector.getValue("createIndex", keyFilter);
     }
 
-    static ObjectIndex<String> ofBuiltIns(Inspector inspector) {
+    static ObjectIndex<String> ofBuiltIns(Inspector inspector, FunctionReader functions) {
         // What a script assigns to a built-in object is enumerable, and does not exist on nodes.
         ObjectIndex<String> index = new ObjectIndex<>(inspector, "hidden");
         Value globals = inspector.functions().getContext().eval("js", "globalThis");
-        index.addRoots(DefinitionChecker.GLOBAL_NAMES, name -> inspector.getValue("getProperty", globals, name));
+        Function<String, Value> getGlobal = name -> inspector.getValue("getProperty", globals, name);
+        index.addRoots(
+                DefinitionChecker.GLOBAL_NAMES.stream()
+                        .filter(name -> !functions.isUserFunction(getGlobal.apply(name)))
+                        .toList(),
+                getGlobal);
         return index;
     }
 

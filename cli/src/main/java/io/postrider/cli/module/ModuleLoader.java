@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * {@code defineGroup} reads. One thread uses it.
  */
 public final class ModuleLoader {
+    public static final String CONSOLE_SOURCE_NAME = "console";
+
     private static final Pattern QUOTED_REGISTRATION =
             Pattern.compile("(?m)^(.*?__postriderRegister\\(.*?}\\);)(.*\n)( *)");
 
@@ -73,9 +75,9 @@ public final class ModuleLoader {
         return adaptEsModule(file);
     }
 
-    /** Returns a console input whose imports are resolved from the working directory. */
+    /** Returns a console input whose imports are resolved from the working directory, and whose private fields can be compared. */
     public String adaptConsoleInput(String input) {
-        String text = input.contains("import")
+        String text = input.contains("import") || input.contains("#")
                 ? resolveSpecifiers(new ModuleFile(Path.of("console").toAbsolutePath(), input))
                 : input;
         evaluationIndexes.putIfAbsent(text, evaluationIndexes.size());

@@ -26,6 +26,12 @@ class ClusterModulesTest {
     }
 
     @Test
+    void skippedMigrationKeepsStoredClasses() {
+        Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/skipped-migration.js")
+                .requireSuccess();
+    }
+
+    @Test
     void runSeesNoChangeThatAnEarlierRunMadeInAPackage(@TempDir Path directory) {
         Commands.runCommand(
                         "run",
@@ -33,6 +39,25 @@ class ClusterModulesTest {
                         "src/test/resources/definitions/lasting-changes.js",
                         directory.toString())
                 .requireSuccess();
+    }
+
+    @Test
+    void consoleShipsTheVariablesThatAHandlerSeesOrRefusesIt() {
+        Commands.Result console = Commands.runWithInput("""
+                const runGroup = (createBriefcase) => createTestMailbox('m', { groups: defineGroup('g', { createBriefcase }) }).getBriefcase('g');
+                function parseFloat(text) { return 1; }
+                const isFinite = () => 2, max = 250;
+                runGroup(() => parseFloat('7') + isFinite())
+                function createReader(interface, max) { return () => max; }
+                runGroup(createReader('eth0', 85))
+                runGroup(((max) => eval('() => max'))(85))
+                class Settings { static #max = 250; static lowerMax() { Settings.#max = 85; } static getMax() { return Settings.#max; } }
+                Settings.lowerMax()
+                runGroup(() => Settings.getMax())
+                """, "console", cluster.getOption());
+        assertThat(console.out()).as(console.err()).isEqualTo("3\n");
+        assertThat(console.err())
+                .containsSubsequence("free variable 'max'", "free variable 'max'", "Settings would have another value");
     }
 
     @Test

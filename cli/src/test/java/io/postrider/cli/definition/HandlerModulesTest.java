@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.DefaultTimeZone;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ships scripts' code to the handler engine. Each script in {@code definitions/} holds its own assertions. */
 class HandlerModulesTest {
@@ -30,7 +31,8 @@ class HandlerModulesTest {
                 "constants",
                 "unicode",
                 "module-settings",
-                "package-objects"
+                "package-objects",
+                "cyclic-params"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
@@ -41,6 +43,18 @@ class HandlerModulesTest {
     @DefaultTimeZone("Europe/Berlin")
     void moduleConstantMustNotDependOnTheTimeZone(@TempDir Path directory) {
         scriptPassesItsAssertions("time-zone", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void unexportedSettingOfAPackageIsShippedOrRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("hidden-setting", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N95", withExceptions = AssertionError.class)
+    void paramsWithAnotherSetOrderConflict(@TempDir Path directory) {
+        scriptPassesItsAssertions("params-order", directory);
     }
 
     @Test

@@ -269,6 +269,17 @@ final class GroupLifecycle {
             group.mailbox.getOrCreateDiagnostics().addDeadLetter(group.getName(), subject, null, error);
             group.cursor += handler != Handler.TIMER && handler.consumesEvent() ? 1 : 0;
         }
+        if (handler == Handler.REPLACE
+                && isMigrationDue(group)
+                && !group.getReplacements().getFirst().keepsBriefcase()) {
+            // A worker must still convert the stored classes and constants to those of the new code.
+            List<Group.Replacement> pending = new ArrayList<>(group.getReplacements());
+            pending.set(
+                    0, new Group.Replacement(group.cursor, pending.getFirst().definition(), true));
+            group.setReplacements(pending);
+            restartGroup(group);
+            return;
+        }
         restartGroup(group);
         completeStep(group, handler);
     }

@@ -136,6 +136,10 @@ public final class Values {
 
     /** Returns false if {@code value} is a tree, which a recursive traversal can visit in time proportional to its size. */
     public static boolean hasReferences(byte[] value) {
+        return hasReferences(Slice.of(value));
+    }
+
+    static boolean hasReferences(Slice value) {
         ValueReader reader = new ValueReader().reset(value);
         while (reader.hasRemaining() && reader.peekTag() != ValueTag.REFERENCE) {
             reader.skipHeader();

@@ -1,6 +1,7 @@
 package io.postrider.script.effect;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.value.NestedValues;
 import io.postrider.protocol.value.ObjectShape;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.ValueTag;
@@ -39,7 +40,7 @@ public record Argument(String name, Slice bytes) {
     List<Argument> listElements() {
         ValueReader reader = openReader();
         return IntStream.range(0, reader.beginArray())
-                .mapToObj(_ -> new Argument(name, readSlice(reader)))
+                .mapToObj(_ -> new Argument(name, NestedValues.readSelfContained(reader)))
                 .toList();
     }
 
@@ -114,15 +115,9 @@ public record Argument(String name, Slice bytes) {
             ValueReader reader = openReader(ValueType.OBJECT, "an object");
             ObjectShape shape = reader.beginObject();
             for (int index = 0; index < shape.getKeyCount(); index++) {
-                properties.put(shape.getKey(index), readSlice(reader));
+                properties.put(shape.getKey(index), NestedValues.readSelfContained(reader));
             }
         }
         return properties;
-    }
-
-    private static Slice readSlice(ValueReader reader) {
-        int start = reader.getPosition();
-        reader.skipValue();
-        return new Slice(reader.getArray(), start, reader.getPosition() - start);
     }
 }

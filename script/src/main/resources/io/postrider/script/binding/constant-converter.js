@@ -23,8 +23,9 @@ export class ConstantConverter {
   /** @type {boolean | null} */
   canEvaluatePrevious = null;
 
-  /** @param {Definition} previous @param {Definition} replacement */
-  constructor(previous, replacement) {
+  /** @param {Definition} previous @param {Definition} replacement @param {boolean} skipsMigration */
+  constructor(previous, replacement, skipsMigration) {
+    this.skipsMigration = skipsMigration;
     this.previous = previous;
     this.replacement = replacement;
     this.hasSameSource = previous.code.source === replacement.code.source;
@@ -130,7 +131,7 @@ export class ConstantConverter {
 
   /** @param {string} description A stored value that loses its class or its code. */
   requireMigration(description) {
-    if (this.replacement.code.handlers[Handler.REPLACE] !== undefined) return;
+    if (this.skipsMigration || this.replacement.code.handlers[Handler.REPLACE] !== undefined) return;
     throw new Refusal(
       `the briefcase holds ${description}, which the new code lacks; keep it in the definition, or add migrateBriefcase`,
     );

@@ -102,7 +102,7 @@ function runTask(slot, taskPosition) {
   if (slot.codeObject !== definition.code.object) throw REPEAT_RUNS;
   if (slot.previousDefinition !== null) {
     beginStep(RUNTIME);
-    convertBriefcase(slot, slot.previousDefinition);
+    convertBriefcase(slot, slot.previousDefinition, runCount === 0);
     slot.previousDefinition = null;
   }
   const { code } = definition;

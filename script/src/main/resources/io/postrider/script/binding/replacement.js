@@ -59,10 +59,10 @@ export function discardPackageChanges(...definitions) {
   for (const { code } of definitions) if (code.packageSnapshot?.hasChangedObject()) code.hasLastingChange = true;
 }
 
-/** Opens a briefcase that `previous` has stored, if its next commit must rewrite ids. @param {Slot} slot @param {Definition} previous */
-export function convertBriefcase(slot, previous) {
+/** Opens a briefcase that `previous` has stored, if its next commit must rewrite ids. @param {Slot} slot @param {Definition} previous @param {boolean} skipsMigration */
+export function convertBriefcase(slot, previous, skipsMigration) {
   const { encoded, store, definition } = slot;
-  const converter = new ConstantConverter(previous, definition);
+  const converter = new ConstantConverter(previous, definition, skipsMigration);
   if (store === null) {
     if (encoded !== null && new IdScanner(encoded, converter).hasOutdatedId(0)) slot.openBriefcase(converter);
     return;
