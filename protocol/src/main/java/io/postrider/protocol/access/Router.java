@@ -131,11 +131,11 @@ public final class Router implements ClusterAccess {
         return caller.callNode(node, shardId, request, timeoutMs, callback);
     }
 
-    /** Like {@link #callNode}. If the node is silent for half of {@code timeoutMs}, it is called through the supplied relay, if any. */
+    /** Like {@link #callNode}. If its connection fails or it is silent for half of {@code timeoutMs}, the node is called through the supplied relay, if any. */
     public Cancellable callNodeOrRelay(
             NodeInfo node,
             int shardId,
-            Supplier<@Nullable NodeInfo> relaySupplier,
+            @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
             Request request,
             long timeoutMs,
             Consumer<Response> callback) {

@@ -1,5 +1,7 @@
 package io.postrider.protocol.admin;
 
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.admin.StatusBuilder.LocatedReplica;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -160,7 +162,7 @@ final class ShardRecovery {
     /** Without a catalog the topology may lack a voter or its current address, which the replica on {@code node} knows. */
     private void trustUnreportedVoters(NodeInfo node, List<LocatedReplica> replicas) {
         int shardId = replicas.getFirst().report().shardId();
-        replicaCalls.add(router.callNode(node, shardId, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
+        replicaCalls.add(router.callNodeOrRelay(node, shardId, () -> relay, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
             if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
                 // A learner of the committed membership votes once its promotion is appended.
                 notLeader.membership().listMembers().stream()
@@ -171,14 +173,15 @@ final class ShardRecovery {
     }
 
     private void trustVoter(NodeInfo voter, int shardId) {
-        replicaCalls.add(ReportCollector.collectDirectly(
-                router,
-                List.of(voter),
-                true,
-                reports -> reports.stream()
+        ClusterRequest request = new ClusterRequest.GetNodeReport(true);
+        replicaCalls.add(router.callNodeOrRelay(voter, ShardIds.CATALOG, () -> relay, request, CALL_TIMEOUT_MS, response -> {
+            if (response instanceof ClusterResponse.NodeReports result) {
+                result.reports().stream()
                         .flatMap(report -> report.replicas().stream())
                         .filter(replica -> replica.shardId() == shardId)
-                        .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS))));
+                        .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS));
+}
+}));
     }
 
     private void requestRecovery(NodeInfo node, NodeReport.ReplicaReport replica, RecoveryMode mode) {

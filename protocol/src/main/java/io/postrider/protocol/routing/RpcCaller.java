@@ -1,5 +1,6 @@
 package io.postrider.protocol.routing;
 
+import java.util.Objects;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class RpcCaller {
     private static final int MIN_RETRANSMIT_INTERVAL_MS = 1000;
     private static final int MAX_RECENT_NODES = 8;
+    private static final String DISCONNECT_REASON = "closed or refused the connection";
+    private static final int RELAY_POLL_INTERVAL_MS = 20;
 
     private final EventLoop loop;
     private final Network network;
@@ -69,13 +72,11 @@ public final class RpcCaller {
 
     public Cancellable callNode(
             NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
-        return callNode(node, () -> null, shardId, request, timeoutMs, callback);
+        return callNode(node, null, shardId, request, timeoutMs, callback);
     }
 
-    /** If {@code relaySupplier} returns a node when the request is due again, it goes through that node. */
-    public Cancellable callNode(
-            NodeInfo node,
-            Supplier<@Nullable NodeInfo> relaySupplier,
+    /** When the request is due again or its connection fails, it goes through the node that {@code relaySupplier} returns. */
+    public Cancellable callNode(NodeInfo node, @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
             int shardId,
             Request request,
             long timeoutMs,
@@ -88,6 +89,14 @@ public final class RpcCaller {
 
     private void onFrame(Peer sender, Slice bytes) {
         ResponseFrame frame = ResponseFrame.CODEC.decode(bytes);
+        if (frame.response() instanceof ClusterResponse.RelayFailed failed) {
+            forEachCall(call -> {
+                if (call.node.id() == failed.nodeId()) {
+                    call.onRelayFailed(sender);
+                }
+            });
+            return;
+        }
         long nodeId = sender.getNodeId();
         if (frame.response() instanceof ClusterResponse.Relayed relayed) {
             nodeId = relayed.nodeId();
@@ -100,9 +109,18 @@ public final class RpcCaller {
     }
 
     private void onDisconnect(Peer peer) {
+        forEachCall(call -> {
+            if (call.peer == peer) {
+                call.onConnectionFailed();
+            } else {
+                call.onRelayFailed(peer);
+            }
+        });
+    }
+
+    private void forEachCall(Consumer<NodeCall> action) {
         for (NodeCall call : List.copyOf(nodeCalls)) {
-            if (call.peer == peer && nodeCalls.contains(call)) {
-                call.failCall("closed or refused the connection");
+            if (nodeCalls.contains(call)) { action.accept(call);
             }
         }
     }
@@ -134,17 +152,18 @@ public final class RpcCaller {
 
     private final class NodeCall implements Cancellable {
         private final NodeInfo node;
-        private final Supplier<@Nullable NodeInfo> relaySupplier;
+        private final @Nullable Supplier<@Nullable NodeInfo> relaySupplier;
         private final int shardId;
         private final Peer peer;
         private final Exchange exchange;
         private final long timeoutMs;
         private final Consumer<Response> callback;
         private Cancellable timer = Cancellable.NONE;
+        private Cancellable relayTimer = Cancellable.NONE;
+        private @Nullable Peer relayPeer;
+        private boolean hasConnectionFailed;
 
-        NodeCall(
-                NodeInfo node,
-                Supplier<@Nullable NodeInfo> relaySupplier,
+        NodeCall(NodeInfo node, @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
                 int shardId,
                 Request request,
                 long timeoutMs,
@@ -163,14 +182,44 @@ public final class RpcCaller {
             long delayMs = Math.min(remainingMs, Math.max(MIN_RETRANSMIT_INTERVAL_MS, timeoutMs / 2));
             timer = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> {
                 if (remainingMs > delayMs) {
-                    NodeInfo relay = relaySupplier.get();
-                    transmitRequest(
-                            relay == null ? peer : new RelayPeer(getPeer(relay, shardId), node.id(), shardId),
+                    transmitRequest(Objects.requireNonNullElse(selectRelayPath(), peer),
                             remainingMs - delayMs);
                 } else {
                     failCall("did not respond within " + timeoutMs + " ms");
                 }
             });
+        }
+
+        private @Nullable Peer selectRelayPath() {
+            NodeInfo relay = relaySupplier == null ? null : relaySupplier.get();
+            relayPeer = relay == null ? null : getPeer(relay, shardId);
+            return relayPeer == null ? null : new RelayPeer(relayPeer, node.id(), shardId);
+        }
+
+        /** A failed connection says nothing about the node, because only this link may be lost. */
+        void onConnectionFailed() {
+            if (relaySupplier == null) {
+                failCall(DISCONNECT_REASON);
+            } else if (!hasConnectionFailed) {
+                hasConnectionFailed = true;
+                sendThroughRelay();
+            }
+        }
+
+        /** The supplier may learn of a relay only from the responses to concurrent calls. */
+        private void sendThroughRelay() {
+            Peer path = selectRelayPath();
+            if (path == null) {
+                relayTimer = loop.schedule(RELAY_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, this::sendThroughRelay);
+            } else {
+                exchange.sendTo(path);
+            }
+        }
+
+        void onRelayFailed(Peer relay) {
+            if (hasConnectionFailed && relay == relayPeer) {
+                failCall(DISCONNECT_REASON);
+            }
         }
 
         void failCall(String reason) {
@@ -185,6 +234,7 @@ public final class RpcCaller {
         @Override
         public void cancel() {
             timer.cancel();
+ relayTimer.cancel();
             exchange.close();
             nodeCalls.remove(this);
         }

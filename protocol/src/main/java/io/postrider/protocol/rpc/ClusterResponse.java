@@ -65,6 +65,10 @@ public sealed interface ClusterResponse extends Response {
     @Tag(110)
     record Relayed(long nodeId, Slice frame) implements ClusterResponse {}
 
+    /** From a relay to its callers: its connection to {@code nodeId} was closed or refused. It belongs to no call. */
+    @Tag(150)
+    record RelayFailed(long nodeId) implements ClusterResponse {}
+
     @Tag(111)
     record CommitLatency(int latencyMs) implements ClusterResponse {}
 

@@ -125,6 +125,7 @@ public sealed interface DataRequest extends Request {
      * the copy, and the last chunk is sent only after the mailbox has departed.
      *
      * @param codes the code that the headers in {@code parts} omit
+     * @param mayUseReserve whether a full disk accepts it, because the source can no longer abort
      */
     @Tag(6)
     record CopyChunk(
@@ -133,11 +134,10 @@ public sealed interface DataRequest extends Request {
             long streamId,
             int chunkIndex,
             boolean last,
-            Slice parts,
-            List<GroupCode> codes)
+            Slice parts, List<GroupCode> codes, boolean mayUseReserve)
             implements DataRequest {
         CopyChunk withCodes(List<GroupCode> newCodes) {
-            return new CopyChunk(mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes);
+            return new CopyChunk(mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes, mayUseReserve);
         }
     }
 

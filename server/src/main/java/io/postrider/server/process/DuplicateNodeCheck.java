@@ -1,5 +1,6 @@
 package io.postrider.server.process;
 
+import java.io.IOException;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -27,15 +28,30 @@ import org.slf4j.LoggerFactory;
 final class DuplicateNodeCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateNodeCheck.class);
     private static final String ADDRESS_FILE = "address.json";
-    private static final int PROBE_TIMEOUT_MS = 3000;
+    private static final String SUPERSEDED_FILE = "superseded";
+ private static final int PROBE_TIMEOUT_MS = 3000;
 
     /** The address that the node last advertised. */
     record Address(String host, int port) {}
 
     private DuplicateNodeCheck() {}
 
-    /** Throws if the node answers at its previous address. Call it before this process listens. */
+    /** Keeps a service manager's restart of this process from superseding its successor in turn. */
+    static void markSuperseded(Path directory) {
+        try {
+            Files.write(directory.resolve(SUPERSEDED_FILE), new byte[0]);
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot mark {} as superseded: {}", directory, exception.toString());
+        }
+    }
+
+    /** Throws if the directory is superseded, or the node answers at its previous address. Call it before this process listens. */
     static void requireOriginalStopped(ClusterFile cluster, Path directory, NodeInfo self) {
+        Path marker = directory.resolve(SUPERSEDED_FILE);
+        if (Files.exists(marker)) {
+            throw new IllegalStateException("another process has started as " + self.getName() + " on a copy of "
+                    + directory + "; use an empty directory to join as a new node, or stop that process and delete " + marker);
+        }
         Path file = directory.resolve(ADDRESS_FILE);
         Address current = new Address(self.host(), self.port());
         try {

@@ -1,5 +1,9 @@
 package io.postrider.server.process;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.io.PrintStream;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.transport.FileErrors;
 import java.io.IOException;
@@ -11,6 +15,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
 
+    private static final long LOG_TIMEOUT_MS = 2000;
+    private static final AsyncLogStream LOG_STREAM = new AsyncLogStream(new FileOutputStream(FileDescriptor.err));
+
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -18,7 +25,8 @@ public final class NodeMain {
     }
 
     static void runNode(String argument, NodeSettings settings) throws InterruptedException {
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        System.setErr(new PrintStream(LOG_STREAM, false, StandardCharsets.UTF_8));
+ Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         NodeProcess node;
         try {
             node = new NodeProcess(NodeOptions.parseArgument(argument), settings, NodeMain::haltProcess);
@@ -28,10 +36,14 @@ public final class NodeMain {
                     + (exception instanceof IOException failure
                             ? FileErrors.describeFailure(failure)
                             : exception.getMessage()));
-            System.exit(1);
+            LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
+ System.exit(1);
             return;
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(node::handOverLeadership));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+node.handOverLeadership();
+LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
+}));
         node.runMaintenance();
     }
 
@@ -39,6 +51,7 @@ public final class NodeMain {
     private static void haltProcess(Throwable failure) {
         try {
             LOGGER.error("Halting after an uncaught exception", failure);
+LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
         } finally {
             Runtime.getRuntime().halt(1);
         }

@@ -1,5 +1,6 @@
 package io.postrider.server.process;
 
+import io.postrider.replication.api.SupersededException;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -94,7 +95,12 @@ final class NodeProcess implements NodeMonitor {
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
                 new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
-        runtime.start(failureHandler::accept);
+        runtime.start(failure -> {
+            if (failure instanceof SupersededException) {
+                DuplicateNodeCheck.markSuperseded(directory.getPath());
+            }
+            failureHandler.accept(failure);
+        });
         started.complete(true);
         // On one core the warm-up would delay the replicas, which a quorum may be waiting for. Leadership starts it.
         if (!isRestart || coreCount > 1) {

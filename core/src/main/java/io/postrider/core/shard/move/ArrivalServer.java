@@ -102,7 +102,7 @@ public final class ArrivalServer {
                 moves.heldAppends.releaseBatches(chunk.mailboxId());
                 responder.accept(response);
             });
-        } else if (!refuseIfDiskFull(responder)) {
+        } else if (chunk.mayUseReserve() || !refuseIfDiskFull(responder)) {
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
         }
     }

@@ -28,6 +28,9 @@ final class MailboxTransfer {
     private static final long RETRY_DELAY_MS = 100;
     private static final long MAX_PRE_COPIED_OUTBOX_BYTES = 2 << 20;
 
+    /** A quarter of a disk's reserve. A new leader sends the whole backlog again, which could use up all of it. */
+    private static final long MAX_RESERVE_BYTES = 256 << 20;
+
     private final Leadership leadership;
     private final Mailbox mailbox;
     private final int destinationShardId;
@@ -45,6 +48,7 @@ final class MailboxTransfer {
     private long copiedOffset;
     private long copiedOutboxBytes;
     private long roundEndOffset;
+    private long roundBytes;
     private boolean hasUnsentData;
     private long lastProgressMs;
 
@@ -147,6 +151,7 @@ final class MailboxTransfer {
     private void startRound(Runnable onCopied) {
         onRoundCopied = onCopied;
         roundEndOffset = mailbox.inbox.getNextOffset();
+ roundBytes = 0;
         hasUnsentData = true;
         sendChunks();
     }
@@ -155,6 +160,7 @@ final class MailboxTransfer {
         while (hasUnsentData && unconfirmed.size() < MAX_CHUNKS_IN_FLIGHT) {
             List<GroupCode> codes = new ArrayList<>();
             Slice content = encodeChunk(codes);
+ roundBytes += content.length();
             hasUnsentData = !parts.isEmpty() || copiedOffset < roundEndOffset;
             SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
                     mailbox.id,
@@ -162,8 +168,7 @@ final class MailboxTransfer {
                     streamId,
                     nextChunkIndex++,
                     onRefused == null && !hasUnsentData,
-                    content,
-                    codes));
+                    content, codes, onRefused == null && roundBytes <= MAX_RESERVE_BYTES));
             unconfirmed.add(chunk);
             send(chunk);
         }

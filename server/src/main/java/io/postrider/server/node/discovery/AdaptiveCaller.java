@@ -38,7 +38,7 @@ final class AdaptiveCaller {
         router.callNodeOrRelay(
                 node,
                 ShardIds.CATALOG,
-                () -> relay,
+                relay == null ? null : () -> relay,
                 request,
                 timeoutsMs.getOrDefault(node, (long) MIN_TIMEOUT_MS),
                 response -> {

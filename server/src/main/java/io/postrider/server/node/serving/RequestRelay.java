@@ -1,5 +1,7 @@
 package io.postrider.server.node.serving;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -30,6 +32,7 @@ public final class RequestRelay {
     private final Network network;
     private final Map<Peer, Long> idsByCaller = new HashMap<>();
     private final Map<Long, Peer> callersById = new HashMap<>();
+    private final Map<Peer, Set<Peer>> callersByDestination = new HashMap<>();
 
     /** The caller behind {@code relay}, as the destination sees it. */
     public record RelayedResponder(Peer relay, long callerId, long callId) implements Consumer<Response> {
@@ -44,7 +47,7 @@ public final class RequestRelay {
         this.router = router;
         this.addresses = addresses;
         this.network = network;
-        network.addDisconnectListener(peer -> callersById.remove(idsByCaller.remove(peer)));
+        network.addDisconnectListener(this::onDisconnect);
     }
 
     public void forwardRequest(Peer caller, int shardId, ClusterRequest.Relay request) {
@@ -57,17 +60,31 @@ public final class RequestRelay {
         long callerId = idsByCaller.computeIfAbsent(
                 caller, _ -> router.getLoop().getRandom().nextLong());
         callersById.put(callerId, caller);
-        sendRequest(
-                network.getPeer(destination, shardId),
+        Peer peer = network.getPeer(destination, shardId);
+        callersByDestination.computeIfAbsent(peer, _ -> new LinkedHashSet<>()).add(caller);
+        sendRequest(peer,
                 new ClusterRequest.RelayedRequest(callerId, caller.getPrincipal(), request.frame()));
     }
 
     public void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {
         Peer caller = callersById.get(response.callerId());
         if (caller != null) {
-            Response relayed = new ClusterResponse.Relayed(sender.getNodeId(), response.frame());
-            caller.send(FrameType.RESPONSE, ResponseFrame.CODEC.encode(new ResponseFrame(0, relayed)));
+            sendResponse(caller, new ClusterResponse.Relayed(sender.getNodeId(), response.frame()));
         }
+    }
+
+    private void onDisconnect(Peer peer) {
+        if (callersById.remove(idsByCaller.remove(peer)) != null) {
+            callersByDestination.values().forEach(callers -> callers.remove(peer));
+        }
+        Set<Peer> callers = callersByDestination.remove(peer);
+        if (callers != null) {
+            callers.forEach(caller -> sendResponse(caller, new ClusterResponse.RelayFailed(peer.getNodeId())));
+        }
+    }
+
+    private static void sendResponse(Peer caller, Response response) {
+        caller.send(FrameType.RESPONSE, ResponseFrame.CODEC.encode(new ResponseFrame(0, response)));
     }
 
     private @Nullable NodeInfo findNode(long nodeId) {
