@@ -12,6 +12,11 @@ mkdir -p "$staging_directory/$name/"{bin,python} target
 cp bin/postrider bin/find-jdk.sh "$staging_directory/$name/bin"
 cp -R python/postrider python/pyproject.toml "$staging_directory/$name/python"
 cp -R lib docs examples postrider.d.ts LICENSE ./*.md packaging/postrider.service "$staging_directory/$name"
+(
+  cd lib
+  LC_ALL=C
+  printf '%s\n' *.jar >"$staging_directory/$name/lib/jars.list"
+)
 tar -C "$staging_directory" --exclude __pycache__ --exclude cli.jsa --exclude 'archives-*' -cf - "$name" |
   gzip -1 >"target/$name.tar.gz"
 echo "$PWD/target/$name.tar.gz"

@@ -11,6 +11,12 @@ postrider=$work_directory/bin/postrider
 trap '"$postrider" cluster stop --data-dir "$work_directory/cluster" || true; rm -rf "$work_directory"' EXIT
 tar -C "$work_directory" --strip-components 1 -xzf "$archive"
 
+# A jar that remains from an earlier release must not reach the class path.
+mkdir -p "$work_directory/stale/io/postrider/cli"
+echo invalid >"$work_directory/stale/io/postrider/cli/Main.class"
+"$JAVA_HOME/bin/jar" --create --file "$work_directory/lib/postrider-cli-0.0.0.jar" -C "$work_directory/stale" io
+"$postrider" --version >/dev/null
+
 # A private repository keeps the unreleased artifacts out of the user's own.
 run_maven() { mvn -B -q "-Dmaven.repo.local=$PWD/target/client-repository" "$@"; }
 run_maven -Dquick -Dmaven.test.skip -Dmaven.main.skip -pl client -am install

@@ -59,6 +59,12 @@ public final class ScriptRuntime implements AutoCloseable {
             }
 
             @Override
+            public @Nullable String checkWorkerStart() {
+                String failure = javaScript.checkWorkerStart();
+                return failure != null ? failure : java.checkWorkerStart();
+            }
+
+            @Override
             public HandlerWorker openQuarantineWorker() {
                 return openWorker(WorkerMode.QUARANTINE);
             }

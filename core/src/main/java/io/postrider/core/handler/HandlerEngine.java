@@ -36,4 +36,9 @@ public interface HandlerEngine {
             GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
         prepare(definition, sampleRecords, callback);
     }
+
+    /** Returns why this node cannot start workers, or null. Call it periodically, because a call may start a new attempt. */
+    default @Nullable String checkWorkerStart() {
+        return null;
+    }
 }

@@ -49,6 +49,9 @@ public final class Outbox {
 
     private long orderExpirySendCount;
 
+    /** The numbers of effects that had been queued at some moment. */
+    public record Position(long sendCount, long controlCount) {}
+
     /** The stored form, without routes and entries. */
     public record Counters(
             long routeCount,
@@ -260,6 +263,17 @@ public final class Outbox {
         orderExpirySendCount = sendCount;
         removeEntry(entry);
         return entry;
+    }
+
+    public Position getEndPosition() {
+        return new Position(sendCount, completedControlCount + controls.size());
+    }
+
+    /** Returns whether an effect that was queued before {@code position} is undelivered. */
+    public boolean hasEffectBefore(Position position) {
+        return completedControlCount < position.controlCount()
+                || routes.values().stream()
+                        .anyMatch(route -> !route.entries.isEmpty() && route.entries.getFirst().sendIndex() < position.sendCount());
     }
 
     public boolean hasControls() {

@@ -274,7 +274,8 @@ final class ShardLeader implements ShardListener {
 
     @Override
     public void onDeparted(Departure departure) {
-        moves.onDeparted(departure);
+        reporter.onDeparted(departure);
+moves.onDeparted(departure);
     }
 
     @Override

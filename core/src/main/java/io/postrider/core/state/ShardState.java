@@ -230,4 +230,8 @@ public final class ShardState {
             listener.onClosureQueued(closure);
         }
     }
+
+    public long getLastReservationId() {
+        return lastReservationId;
+    }
 }

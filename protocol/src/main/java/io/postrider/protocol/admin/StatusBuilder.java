@@ -108,7 +108,8 @@ final class StatusBuilder {
                         .flatMap(leader -> leader.report().problems().stream())
                         .toList());
         addReasons(reasons, NodeProblems.describeSlowNodes(reportsByNode.values(), this::describeNode));
-        addReasons(reasons, describeUnstartedShards());
+        addReasons(reasons, reportsByNode.values().stream().flatMap(node -> node.problems().stream()).toList());
+addReasons(reasons, describeUnstartedShards());
         addReasons(reasons, NodeProblems.describeClocks(reportsByNode.values(), this::describeNode));
         List<ShardReport> reports = listShardReports();
         addReasons(
@@ -166,10 +167,7 @@ final class StatusBuilder {
             if (leader != null) {
                 Objects.requireNonNull(reportsByNode.get(leader.nodeId())).shards().stream()
                         .filter(report -> report.shardId() == shardId)
-                        .forEach(reports::add);
-            }
-        }
-        return reports;
+                        .forEach(reports::add); } } return TransitMerger.addMailboxesInTransit(reports);
     }
 
     private boolean isSettled() {
@@ -208,6 +206,10 @@ final class StatusBuilder {
                 causes.add(describeNode(voterId) + " has not caught up");
             } else if (leader.colocatedIds().contains(voterId)) {
                 causes.add(describeNode(voterId) + " shares its failure domain with another replica");
+            } else {
+                listSilentFollowers(leader, voterId).stream()
+                        .findFirst()
+                        .ifPresent(peerId -> causes.add(describeNode(voterId) + " cannot reach " + describeNode(peerId)));
             }
         }
         int liveCount = leader.voterIds().size() - causes.size();
@@ -231,6 +233,15 @@ final class StatusBuilder {
         String reason = describeShard(leader.shardId()) + " has " + liveCount + " of " + Membership.REPLICA_COUNT
                 + " replicas: " + String.join("; ", causes);
         return new DegradedShard(leader.shardId(), true, liveCount, reason);
+    }
+
+    /** Returns the voters that answer the leader but not {@code voterId}, which could therefore not elect a successor. */
+    private List<Long> listSilentFollowers(ReplicaReport leader, long voterId) {
+        return listReplicas(leader.shardId()).stream()
+                .filter(replica -> replica.nodeId() == voterId)
+                .flatMap(replica -> replica.report().silentIds().stream())
+                .filter(peerId -> reportsByNode.containsKey(peerId) && leader.voterIds().contains(peerId) && !leader.silentIds().contains(peerId))
+                .toList();
     }
 
     /** A shard enters the topology after its first election, which needs all its voters. */
@@ -292,7 +303,8 @@ final class StatusBuilder {
             case DEAD_LETTERS -> "has dead letters";
             case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
             case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
-            case HEAP_SHORTAGE -> null;
+            case LAGGING_OUTBOX -> "has a lagging outbox";
+case HEAP_SHORTAGE -> null;
             case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";
         };

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards the data shards that the node leads
  * @param isDiskStalled whether a write for this report took more than a second
  * @param delayMs the sustained wait for an event loop and its log
+ * @param problems what keeps the node from leading shards
  */
 public record NodeReport(
         long nodeId,
@@ -16,8 +17,7 @@ public record NodeReport(
         List<ReplicaReport> replicas,
         List<ShardReport> shards,
         boolean isDiskStalled,
-        int delayMs,
-        ClockOffset clockOffset) {
+        int delayMs, ClockOffset clockOffset, List<String> problems) {
     /** The bounds of how far the node's wall clock is ahead of that of the process which holds the report. */
     public record ClockOffset(long minMs, long maxMs) {
         public static final ClockOffset ZERO = new ClockOffset(0, 0);
@@ -31,13 +31,13 @@ public record NodeReport(
                 shards,
                 isDiskStalled,
                 delayMs,
-                new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs));
+                new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs), problems);
     }
 
     /**
      * One replica.
      *
-     * @param silentIds on the leader, the members that have stopped responding
+     * @param silentIds on the leader, the members that have stopped responding; on a follower, other such followers
      * @param awaitedIds on the leader, the nodes that are due to join, leave or lead the shard if they are up
      * @param waitReason why the replica is recovering or has no leader
      * @param isDelegate whether it leads at the request of the preferred node, whose machine is busy

@@ -24,7 +24,15 @@ public record ShardReport(
         List<Move> moves,
         List<HotMailbox> hottest,
         List<Integer> problemCounts,
-        List<LaggingMailbox> lagging) {
+        List<LaggingMailbox> lagging, Transfers transfers) {
+
+    /** Shows, together with another shard's report, which mailboxes are in neither. */
+    public record Transfers(List<DepartedMailbox> departures, long lastReservationId, List<Long> openReservationIds) {
+        public static final Transfers NONE = new Transfers(List.of(), 0, List.of());
+    }
+
+    /** A mailbox as it was at its recent departure. */
+    public record DepartedMailbox(int destinationShardId, long reservationId, int deadLetterCount, List<Problem> problems) {}
     /** Work done as the leader. */
     public record Totals(
             long acceptedMessages,
@@ -55,8 +63,7 @@ public record ShardReport(
             LAGGING_GROUP,
             STUCK_HANDLER,
             HEAP_SHORTAGE,
-            FAILING_GROUP
-        }
+            FAILING_GROUP, LAGGING_OUTBOX }
     }
 
     public record Move(String mailbox, int destinationShardId, String phase, long ageMs) {}

@@ -230,7 +230,7 @@ public final class TargetResolver {
             return nodes;
         }
 
-        /** Retries if a matching node is alive, since it will lead its shards again. */
+        /** Retries if a matching node is alive and eligible, since it will lead its shards again. */
         private void probeNodes() {
             List<NodeInfo> nodes = listEligibleNodes(scope);
             Collections.shuffle(nodes, loop.getRandom());
@@ -239,15 +239,32 @@ public final class TargetResolver {
                 widenScopeOrFail("no active node matches it");
                 return;
             }
-            Request ping = new ClusterRequest.Ping();
+            Request request = new ClusterRequest.CheckEligibility();
+ List<Failure> refusals = new ArrayList<>();
             for (NodeInfo node : nodes.subList(0, openProbeCount)) {
-                pendingSteps.add(caller.callNode(node, ShardIds.CATALOG, ping, PROBE_TIMEOUT_MS, response -> {
-                    if (!(response instanceof Failure)) {
+                pendingSteps.add(caller.callNode(node, ShardIds.CATALOG, request, PROBE_TIMEOUT_MS, response -> {
+                    if (!(response instanceof Failure failure)) {
                         scheduleRetry();
-                    } else if (--openProbeCount == 0) {
-                        widenScopeOrFail("no matching node responds");
+                        return;
+                    }
+                    if (failure.code() != ErrorCode.UNAVAILABLE) {
+                        refusals.add(failure);
+                    }
+                    if (--openProbeCount == 0) {
+                        onProbesFailed(refusals);
                     }
                 }));
+            }
+        }
+
+        private void onProbesFailed(List<Failure> refusals) {
+            if (refusals.isEmpty()) {
+                widenScopeOrFail("no matching node responds");
+            } else if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs) < PROBE_TIMEOUT_MS) {
+                // A node polls its free space and its workers, so the cause may have ended already.
+                scheduleRetry();
+            } else {
+                widenScopeOrFail(refusals.getFirst().code(), refusals.getFirst().message());
             }
         }
 
@@ -257,6 +274,10 @@ public final class TargetResolver {
         }
 
         private void widenScopeOrFail(String reason) {
+            widenScopeOrFail(ErrorCode.NO_LIVE_NODE, reason);
+        }
+
+        private void widenScopeOrFail(ErrorCode code, String reason) {
             TargetShards.Scope widerScope = new TargetShards.Scope(target, true);
             if (!scope.includesSecondaries()
                     && listEligibleNodes(widerScope).stream().anyMatch(NodeInfo::isSecondary)) {
@@ -267,7 +288,7 @@ public final class TargetResolver {
             }
             cancel();
             onFailed.accept(new Failure(
-                    ErrorCode.NO_LIVE_NODE, "target " + target.formatLabels() + " has no live node: " + reason));
+                    code, "target " + target.formatLabels() + " has no live node: " + reason));
         }
 
         private void cancelSteps() {

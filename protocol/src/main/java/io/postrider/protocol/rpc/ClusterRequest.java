@@ -21,7 +21,7 @@ public sealed interface ClusterRequest extends Request {
     /** Returns the least role that may make this request. */
     default Role getRequiredRole() {
         return switch (this) {
-            case Ping _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
+            case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
             case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
@@ -154,6 +154,11 @@ public sealed interface ClusterRequest extends Request {
     /** Makes the preferred node of the addressed shard lead it even if its machine is busy. Answered with {@code Done}. */
     @Tag(114)
     record ClaimLeadership() implements ClusterRequest {}
+
+    /** Answered by any node with {@code Done}, or with the {@code Failure} that keeps it from leading shards. */
+    @Tag(150)
+    record CheckEligibility() implements ClusterRequest {}
+
     /** Answered by a follower with {@code NotLeader} once it knows that another node than {@code leaderId} leads. */
     @Tag(118)
     record WatchLeader(long leaderId) implements ClusterRequest {}

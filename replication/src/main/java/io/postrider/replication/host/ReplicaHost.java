@@ -78,6 +78,10 @@ public final class ReplicaHost {
         return replicas.values().stream().anyMatch(replica -> replica.getLeaderId() != 0 && replica.isLagging());
     }
 
+    public boolean isDiskFull() {
+        return store.isDiskFull();
+    }
+
     public DelayMonitor getDelayMonitor() {
         return delayMonitor;
     }

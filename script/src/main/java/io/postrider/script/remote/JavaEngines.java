@@ -35,6 +35,10 @@ public final class JavaEngines implements AutoCloseable {
         return new Preparer(loop, new RemoteWorker(pool, loop, location, WorkerMode.AUXILIARY, _ -> true));
     }
 
+    public @Nullable String checkWorkerStart() {
+        return pool.checkWorkerStart();
+    }
+
     @Override
     public void close() {
         pool.close();

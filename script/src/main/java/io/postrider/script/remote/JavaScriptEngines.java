@@ -1,5 +1,6 @@
 package io.postrider.script.remote;
 
+import org.jspecify.annotations.Nullable;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -44,6 +45,10 @@ public final class JavaScriptEngines implements AutoCloseable {
     public ControllerEvaluator createControllerEvaluator(TransportLoop loop, NodeInfo location) {
         return new RemoteControllers(
                 openAuxiliaryWorker(loop, location), createPreparer(loop, location), limits.handlerTimeoutMs());
+    }
+
+    public @Nullable String checkWorkerStart() {
+        return pool.checkWorkerStart();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.postrider.script.remote;
 
+import java.util.concurrent.TimeUnit;
 import io.postrider.protocol.model.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The worker processes of a node: one that most workers share, and one for each worker of long runs. Thread-safe. */
 final class ProcessPool implements WorkerProcess.Listener {
+    /** A single failure may be a kill during the start. */
+    private static final int MAX_START_FAILURE_COUNT = 3;
+
+    private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
     final WorkerKind kind;
 
     private final Limits limits;
@@ -19,6 +25,11 @@ final class ProcessPool implements WorkerProcess.Listener {
     private @Nullable WorkerProcess spareProcess;
 
     private boolean isClosed;
+    private boolean isProbing;
+    private int startFailureCount;
+    private @Nullable StartFailure lastStartFailure;
+
+    private record StartFailure(String message, boolean isDedicated, long timeNs) {}
 
     ProcessPool(WorkerKind kind, Limits limits) {
         this.kind = kind;
@@ -42,6 +53,37 @@ final class ProcessPool implements WorkerProcess.Listener {
         idleProcesses.push(process);
     }
 
+    /** Repeats a failed start, because a node that has given up its shards has no other use for a worker. */
+    synchronized @Nullable String checkWorkerStart() {
+        StartFailure failure = lastStartFailure;
+        if (failure == null) {
+            return null;
+        }
+        if (!isProbing && System.nanoTime() - failure.timeNs() >= PROBE_INTERVAL_NS) {
+            isProbing = true;
+            WorkerProcess probe = startProcess(failure.isDedicated(), 0);
+            var _ = probe.socketPath.whenComplete((_, _) -> finishProbe(probe));
+        }
+        return startFailureCount >= MAX_START_FAILURE_COUNT ? failure.message() : null;
+    }
+
+    private synchronized void finishProbe(WorkerProcess probe) {
+        isProbing = false;
+        if (probe.isUsable()) {
+            probe.kill();
+        }
+    }
+
+    private synchronized void recordStart(WorkerProcess process, boolean isDedicated, @Nullable Throwable failure) {
+        if (failure == null) {
+            startFailureCount = 0;
+            lastStartFailure = null;
+        } else if (!process.isKilled()) {
+            startFailureCount++;
+            lastStartFailure = new StartFailure(String.valueOf(failure.getMessage()).lines().findFirst().orElse(""), isDedicated, System.nanoTime());
+        }
+    }
+
     synchronized void close() {
         isClosed = true;
         processes.forEach(WorkerProcess::kill);
@@ -58,6 +100,7 @@ final class ProcessPool implements WorkerProcess.Listener {
         WorkerProcess process = new WorkerProcess(kind, limits, isDedicated, spareIsolateCount, this);
         processes.removeIf(earlier -> !earlier.isUsable());
         processes.add(process);
+ var _ = process.socketPath.whenComplete((_, failure) -> recordStart(process, isDedicated, failure));
         if (isClosed) {
             process.kill();
         }

@@ -1,5 +1,8 @@
 package io.postrider.server.node;
 
+import java.util.stream.Stream;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.core.catalog.CatalogCommand;
 import io.postrider.core.catalog.CatalogShard;
 import io.postrider.core.context.ShardContext;
@@ -80,7 +83,7 @@ final class NodeLoop implements HostListener, LoopContext {
         catalog = loopIndex == 0
                 ? agent.getCatalog()
                 : new CatalogClient(agent.getDiscovery(), agent.getAddresses(), router);
-        dispatcher = new RequestDispatcher(agent, router, environment.network(), supervisors);
+        dispatcher = new RequestDispatcher(agent, router, environment.network(), supervisors, this);
     }
 
     static NodeLoop open(
@@ -134,6 +137,18 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public long getUptimeMs() {
         return uptime.getElapsedMs();
+    }
+
+    @Override
+    public @Nullable Failure checkEligibility() {
+        String workerFailure = environment.engine().checkWorkerStart();
+        if (workerFailure == null && !getHost().isDiskFull()) {
+            return null;
+        }
+        String name = config.node().getName() + " on " + config.node().machine();
+        return workerFailure == null
+                ? new Failure(ErrorCode.DISK_FULL, "the disk of " + name + " is full")
+                : new Failure(ErrorCode.NO_LIVE_NODE, name + " cannot start handler workers: " + workerFailure);
     }
 
     @Override
@@ -220,7 +235,7 @@ final class NodeLoop implements HostListener, LoopContext {
                 reports,
                 isDiskStalled,
                 getHost().getDelayMonitor().getDelay().sustainedMs(),
-                NodeReport.ClockOffset.ZERO);
+                NodeReport.ClockOffset.ZERO, Stream.ofNullable(checkEligibility()).map(Failure::message).toList());
     }
 
     void handOver(Runnable onDone) {

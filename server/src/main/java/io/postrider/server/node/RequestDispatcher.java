@@ -1,5 +1,7 @@
 package io.postrider.server.node;
 
+import java.util.Objects;
+import io.postrider.server.node.placement.LoopContext;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
@@ -35,6 +37,7 @@ final class RequestDispatcher implements Network.Receiver {
     private final Router router;
     private final Map<Integer, ShardSupervisor> supervisors;
     private final RequestRelay relay;
+ private final LoopContext loop;
     private final HeldWatches nodeWatches = new HeldWatches();
 
     /** Equal for the retransmissions of one call on one connection. */
@@ -54,7 +57,8 @@ final class RequestDispatcher implements Network.Receiver {
         }
     }
 
-    RequestDispatcher(NodeAgent agent, Router router, Network network, Map<Integer, ShardSupervisor> supervisors) {
+    RequestDispatcher(NodeAgent agent, Router router, Network network, Map<Integer, ShardSupervisor> supervisors, LoopContext loop) {
+ this.loop = loop;
         this.agent = agent;
         this.router = router;
         this.supervisors = supervisors;
@@ -135,7 +139,8 @@ final class RequestDispatcher implements Network.Receiver {
                 responder.accept(agent.getControllers().readCopy(get.knownVersion()));
             case ClusterRequest.WatchLeader _, ClusterRequest.WatchNode _ ->
                 responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, "a watch request cannot be relayed"));
-            case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
+            case ClusterRequest.CheckEligibility _ -> responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
+ case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
 
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,

@@ -1,5 +1,7 @@
 package io.postrider.server.node;
 
+import io.postrider.server.node.placement.FollowerLinkCheck;
+import io.postrider.server.node.placement.EligibilityCheck;
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -63,7 +65,9 @@ final class ShardSupervisor {
     private final HeldWatches leaderWatches = new HeldWatches();
     private final ControllerQuorum controllers;
     private final SlowLeaderCheck slowLeaderCheck;
-    private final ReturnBackoff returnBackoff;
+    private final EligibilityCheck eligibilityCheck;
+private final FollowerLinkCheck followerLinkCheck;
+private final ReturnBackoff returnBackoff;
     private final Delegation delegation;
     private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
@@ -97,7 +101,9 @@ final class ShardSupervisor {
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
         heldPings = new HeldPings(eventLoop, replica, this::answerPing);
         slowLeaderCheck = new SlowLeaderCheck(loop, replica);
-        returnBackoff = new ReturnBackoff(eventLoop);
+        eligibilityCheck = new EligibilityCheck(loop, replica);
+followerLinkCheck = new FollowerLinkCheck(loop, replica);
+returnBackoff = new ReturnBackoff(eventLoop);
         delegation = new Delegation(loop, replica);
         planAge = new Stopwatch(eventLoop);
         leaderlessAge = new Stopwatch(eventLoop);
@@ -137,6 +143,8 @@ final class ShardSupervisor {
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
         observeLeader();
+eligibilityCheck.resignIfIneligible();
+followerLinkCheck.probeLinks();
         if (transfer != null && plan != null) {
             transfer.delegateIfBusy(plan);
         }
@@ -203,7 +211,7 @@ final class ShardSupervisor {
                 status.lastLogTerm(),
                 status.lastLogIndex(),
                 NodeInfo.listIds(replica.getMembership().voters()),
-                NodeInfo.listIds(MembershipReconciler.listSilentNodes(status)),
+                NodeInfo.listIds(shard.isLeader() ? MembershipReconciler.listSilentNodes(status) : followerLinkCheck.listSilentNodes()),
                 reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
                 status.waitReason(),
                 status.isLagging(),
@@ -289,7 +297,7 @@ final class ShardSupervisor {
     }
 
     private boolean acceptsLeadership(ClusterRequest.OfferLeadership offer) {
-        return !loop.isStopping()
+        return !loop.isStopping() && loop.checkEligibility() == null
                 && !SlowLeaderCheck.isTooSlowToLead(
                         loop.getHost().getDelayMonitor().getDelay(), offer.highDelayMs())
                 && (plan == null

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.nio.charset.StandardCharsets;
 /** Writes on a thread of its own, so that a blocked standard error stops no event loop. It drops what exceeds its buffer. */
 final class AsyncLogStream extends OutputStream {
-    static final int MAX_BUFFERED_BYTES = 1 << 20;
+    private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
     private final OutputStream output;
     private ByteArrayOutputStream buffer = new ByteArrayOutputStream();

@@ -44,6 +44,32 @@ class CopiedClusterTest {
         }
     }
 
+    @Test
+    void supersededOriginalDoesNotStartAgain() throws IOException {
+        Path originalDirectory = directory.resolve("original");
+        Path copyDirectory = directory.resolve("copy");
+        try (LocalCluster original = LocalCluster.start(new LocalClusterOptions(originalDirectory))) {
+            ProcessHandle process = original.findProcess(original.listNodes().getFirst()).orElseThrow();
+            copyIdentities(originalDirectory, copyDirectory);
+            LocalNode node = LocalCluster.open(copyDirectory).listNodes().getFirst();
+            // The copy then cannot find its original, as in a partition.
+            Files.delete(node.dataDirectory().resolve("address.json"));
+            ProcessHandle copy = startAtAnotherAddress(copyDirectory, node).findProcess().orElseThrow();
+            try {
+                assertThat(process.onExit()).succeedsWithin(Duration.ofMinutes(2));
+                assertThatThrownBy(() -> {
+                            original.restartMachine(0);
+                            original.waitUntilServing();
+                        })
+                        .hasMessageContainingAll("another process has started", "superseded");
+                assertThat(copy.isAlive()).isTrue();
+            } finally {
+                copy.destroyForcibly();
+                copy.onExit().join();
+            }
+        }
+    }
+
     /** Omits the logs, which change during the copy. */
     private static void copyIdentities(Path source, Path destination) throws IOException {
         try (Stream<Path> paths = Files.walk(source, 3)) {

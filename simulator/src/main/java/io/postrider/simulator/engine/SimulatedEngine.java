@@ -24,6 +24,7 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
     final NodeInfo node;
 
     private final EventLoop loop;
+private @Nullable String workerStartFailure;
     private final List<SimulatedWorker> openWorkers = new ArrayList<>();
 
     public SimulatedEngine(HandlerRuntime runtime, EventLoop loop, NodeInfo node) {
@@ -37,6 +38,16 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
         SimulatedWorker worker = new SimulatedWorker(this, preemptive);
         openWorkers.add(worker);
         return worker;
+    }
+
+    /** Sets only what the engine reports. Its workers keep running. */
+    public void setWorkerStartFailure(@Nullable String failure) {
+        workerStartFailure = failure;
+    }
+
+    @Override
+    public @Nullable String checkWorkerStart() {
+        return workerStartFailure;
     }
 
     void removeWorker(SimulatedWorker worker) {

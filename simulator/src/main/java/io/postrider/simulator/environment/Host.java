@@ -6,7 +6,8 @@ import java.util.BitSet;
 public final class Host {
     final int index;
     final BitSet blockedDestinations = new BitSet();
-    long wallClockOffsetMs;
+    final BitSet rejectedDestinations = new BitSet();
+long wallClockOffsetMs;
     boolean powered = true;
 
     long addedDiskLatencyMs;
@@ -43,5 +44,10 @@ public final class Host {
     /** Drops all frames from this host to {@code destination}, in that direction only. */
     public void blockFramesTo(Host destination) {
         blockedDestinations.set(destination.index);
+    }
+
+    /** Makes new connections to {@code destination} fail at once, as an ICMP error does. */
+    public void rejectConnectionsTo(Host destination) {
+        rejectedDestinations.set(destination.index);
     }
 }

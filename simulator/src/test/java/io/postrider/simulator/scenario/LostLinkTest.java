@@ -1,5 +1,6 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.cluster.ClusterStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
@@ -208,5 +209,20 @@ class LostLinkTest {
         // The node confirms an assignment only after it has fetched that assignment's controllers.
         assertThat(scenario.scheduler.runUntil(() -> responses.contains("Done"), 15_000))
                 .isTrue();
+    }
+
+    @Test
+    void nodeIsDownOnlyIfItsRelayCannotConnectEither() {
+        scenario = new Scenario(1, Scenario.createSpec(3));
+        SimulatedMachine machine = scenario.getMachine(2);
+        SimulatedClient client = scenario.cluster.addClient(Role.OPERATOR);
+        client.host().rejectConnectionsTo(machine.getHost());
+        assertThat(scenario.cluster.await(client.operations().getStatus()).reasons()).isEmpty();
+
+        machine.kill();
+        scenario.scheduler.runFor(5000);
+        CompletableFuture<ClusterStatus> status = client.operations().getStatus();
+        assertThat(scenario.scheduler.runUntil(status::isDone, TIMEOUT_MS)).isTrue();
+        assertThat(status.join().countUpNodes()).isEqualTo(2);
     }
 }

@@ -39,24 +39,37 @@ final class LagScanner {
         if (lastScan == null
                 || leadership.getMonotonicMs() - lastScan.startMs
                         >= leadership.state.getMailboxes().size() / MAILBOXES_PER_INTERVAL_MS) {
-            lastScan = new Scan();
+            lastScan = new Scan(true);
             leadership.state.getMailboxes().forEach(lastScan::addMailbox);
         }
-        for (Lag lag : lastScan.stuckGroups.listItems()) {
+        addProblems(lastScan, problems);
+        return lastScan.mailboxes.listItems();
+    }
+
+    /** Call it before the groups of {@code mailbox} leave the scheduler. */
+    void reportMailbox(Mailbox mailbox, ProblemList problems) {
+        // The departure has detached the timers from the clock of this shard.
+Scan scan = new Scan(false);
+        scan.addMailbox(mailbox);
+        addProblems(scan, problems);
+    }
+
+    private static void addProblems(Scan scan, ProblemList problems) {
+        for (Lag lag : scan.stuckGroups.listItems()) {
             problems.addProblem(
                     Problem.Kind.STUCK_HANDLER,
                     lag.group.mailbox.name,
                     lag.group.getName(),
                     () -> "its handler, or another on the same worker, has not returned for " + lag.durationMs + " ms");
         }
-        for (Lag lag : lastScan.lateGroups.listItems()) {
+        for (Lag lag : scan.lateGroups.listItems()) {
             problems.addProblem(
                     Problem.Kind.LAGGING_GROUP,
                     lag.group.mailbox.name,
                     lag.group.getName(),
                     () -> lag.backlog + " events are unhandled; the oldest was accepted " + lag.durationMs + " ms ago");
         }
-        for (Lag lag : lastScan.overdueGroups.listItems()) {
+        for (Lag lag : scan.overdueGroups.listItems()) {
             problems.addProblem(
                     Problem.Kind.LAGGING_GROUP,
                     lag.group.mailbox.name,
@@ -64,9 +77,8 @@ final class LagScanner {
                     () -> "a timer is overdue by " + lag.durationMs
                             + " ms; it waits for the messages of a client or of a mailbox upstream");
         }
-        problems.setCount(Problem.Kind.STUCK_HANDLER, lastScan.stuckCount);
-        problems.setCount(Problem.Kind.LAGGING_GROUP, lastScan.lateCount);
-        return lastScan.mailboxes.listItems();
+        problems.setCount(Problem.Kind.STUCK_HANDLER, scan.stuckCount);
+        problems.setCount(Problem.Kind.LAGGING_GROUP, scan.lateCount);
     }
 
     private final class Scan {
@@ -83,11 +95,16 @@ final class LagScanner {
                 new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
         int stuckCount;
         int lateCount;
+        private final boolean checksTimers;
+
+        Scan(boolean checksTimers) {
+            this.checksTimers = checksTimers;
+        }
 
         /** Counts a group that is not lagging for another reason. */
         private void checkTimers(Group group) {
             long dueMs = TimerDriver.findDueMs(group);
-            if (group.error == null && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
+            if (checksTimers && group.error == null && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
                 lateCount++;
                 overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
             }

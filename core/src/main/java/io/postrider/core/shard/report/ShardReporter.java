@@ -1,5 +1,6 @@
 package io.postrider.core.shard.report;
 
+import io.postrider.core.state.Departure;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.move.MoveDriver;
@@ -31,6 +32,8 @@ public final class ShardReporter {
     private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
     private final RateTracker rates;
+private final OutboxLagTracker outboxLags;
+private final RecentDepartures departures;
 
     /** The node's limit at the last report. */
     private long maxBacklogCount = Long.MAX_VALUE;
@@ -42,6 +45,8 @@ public final class ShardReporter {
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
         rates = new RateTracker(leadership);
+outboxLags = new OutboxLagTracker(leadership);
+departures = new RecentDepartures(leadership);
     }
 
     public void countMessages(Mailbox mailbox, int messageCount) {
@@ -57,6 +62,7 @@ public final class ShardReporter {
     }
 
     public void onMailboxChanged(Mailbox mailbox) {
+outboxLags.onMailboxChanged(mailbox);
         if (isUnhealthy(mailbox)) {
             suspects.put(mailbox.id, mailbox);
         }
@@ -68,11 +74,20 @@ public final class ShardReporter {
 
     public void onMailboxRemoved(Mailbox mailbox) {
         suspects.remove(mailbox.id);
+        outboxLags.onMailboxRemoved(mailbox);
+    }
+
+    public void onDeparted(Departure departure) {
+        ProblemList problems = new ProblemList();
+        addProblems(departure.mailbox(), problems);
+        lags.reportMailbox(departure.mailbox(), problems);
+        departures.addDeparture(departure, problems.listed);
     }
 
     public ShardReport createReport() {
         maxBacklogCount = growth.budget.getMaxBacklogCount(false);
         suspects.values().removeIf(mailbox -> !isUnhealthy(mailbox));
+outboxLags.listLagging().forEach(mailbox -> suspects.put(mailbox.id, mailbox));
         ProblemList problems = new ProblemList();
         Failure shortage = growth.budget.checkSpace();
         if (shortage != null) {
@@ -119,8 +134,7 @@ public final class ShardReporter {
                 problems.listed,
                 listedMoves,
                 rates.getHottest(),
-                problems.listCounts(),
-                lagging);
+                problems.listCounts(), lagging, departures.describeTransfers());
     }
 
     private boolean isUnhealthy(Mailbox mailbox) {
@@ -179,6 +193,11 @@ public final class ShardReporter {
                     "",
                     "the backlog has " + mailbox.inbox.getEventCount() + " messages; the node's heap allows "
                             + maxBacklogCount));
+        }
+        if (outboxLags.isLagging(mailbox) && Arrays.stream(mailbox.groups).noneMatch(growth::isPausedByAppliedState)) {
+            problems.addProblem(Problem.Kind.LAGGING_OUTBOX, mailbox.name, "",
+                    () -> mailbox.getOrCreateOutbox().getEntryCount() + " effects are undelivered; the oldest was committed over "
+                            + OutboxLagTracker.MAX_LAG_MS + " ms ago");
         }
         Arrays.stream(mailbox.groups)
                 .filter(growth::isPausedByAppliedState)

@@ -1,5 +1,7 @@
 package io.postrider.server.node.placement;
 
+import org.jspecify.annotations.Nullable;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.access.Router;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.server.node.config.NodeConfig;
@@ -19,6 +21,10 @@ public interface LoopContext {
     ReplicaHost getHost();
 
     long getUptimeMs();
+
+    /** Returns why this node should lead no shard, which is a full disk or the lack of workers, or null. */
+    @Nullable
+    Failure checkEligibility();
 
     /** Warms the code of a data shard's leader unless it is warm, and then runs {@code onDone}. */
     void warmUpNode(Runnable onDone);

@@ -117,7 +117,7 @@ public final class SlowLeaderCheck {
                 .filter(voter -> leader != null && voter.id() != leader.id() && voter.id() != ownId)
                 .findFirst()
                 .orElse(null);
-        if (other == null || !replica.isConnected() || replica.isDiskFull() || loop.isStopping()) {
+        if (other == null || !replica.isConnected() || loop.checkEligibility() != null || loop.isStopping()) {
             responder.accept(new Failure(
                     ErrorCode.UNAVAILABLE, "this replica of shard " + replica.getShardId() + " cannot lead"));
             return;

@@ -1,0 +1,51 @@
+package io.postrider.server.process;
+
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.BufferedReader;
+import java.time.Duration;
+
+class BlockedLogTest {
+    @TempDir
+    Path directory;
+
+    /** Logs more than a pipe and the buffer hold while its node, which cannot start, exits. */
+    static final class VerboseNodeMain {
+        private VerboseNodeMain() {}
+
+        public static void main(String[] arguments) throws InterruptedException {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                for (int index = 0; index < 4; index++) {
+                    LoggerFactory.getLogger(VerboseNodeMain.class).error("{}", "x".repeat(1 << 20));
+                }
+                System.out.println("logged");
+                var _ = IO.readln();
+            }));
+            NodeMain.main(arguments);
+        }
+    }
+
+    @Test
+    void loggerDoesNotWaitForStandardError() throws IOException {
+        NodeOptions options = new NodeOptions(directory.resolve("missing.json").toString(), directory.toString(), List.of(), Map.of(), "127.0.0.1", "127.0.0.1", "region", "site", "machine", "");
+        Process process = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp",
+                System.getProperty("java.class.path"), VerboseNodeMain.class.getName(), options.formatArgument()).start();
+        try (BufferedReader log = process.errorReader()) {
+            assertThat(CompletableFuture.supplyAsync(() -> process.inputReader().lines().anyMatch("logged"::equals)))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isEqualTo(true);
+            assertThat(CompletableFuture.supplyAsync(() -> log.lines().anyMatch(line -> line.startsWith("postrider: dropped"))))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isEqualTo(true);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}
