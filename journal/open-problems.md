@@ -41,10 +41,8 @@
 
 - A takeover on a machine with devices exceeds the target for silent failures, and a starved leader can need 6.6 s to resign; see [the timelines](faults-on-small-machines.md#timelines-on-40-machines).
 - A machine that its host stalls can fail over without a fault. Saturated machines also resign.
-- A leader whose own disk is full refuses sends, instead of handing over to followers that have space.
 - A move to a machine that was slow waits about 35 s, and took 60 s after three faults in a row.
 - Replication is not relayed around a lost link.
-- Two copies of a node that a service manager restarts keep displacing each other. That is safe, but the node is unusable.
 - At 20% packet loss and 20,000 messages/s, outputs waited 18 s. With 2%, a wait for 64 MiB of a handler's sends took 92 and 107 s. Early retransmission needs Linux 6.15 and BBR.
 - One shape (seed 1705984805) handled 227,000 messages/s when offered 256,000, but 34,000 to 163,000 at 512,000. One run, on a busy host.
 - Killing a node and its worker just as they share memory can leave a file `/dev/shm/postrider.requests.*`.

@@ -273,7 +273,8 @@ public final class Outbox {
     public boolean hasEffectBefore(Position position) {
         return completedControlCount < position.controlCount()
                 || routes.values().stream()
-                        .anyMatch(route -> !route.entries.isEmpty() && route.entries.getFirst().sendIndex() < position.sendCount());
+                        .anyMatch(route -> !route.entries.isEmpty()
+                                && route.entries.getFirst().sendIndex() < position.sendCount());
     }
 
     public boolean hasControls() {

@@ -275,7 +275,7 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onDeparted(Departure departure) {
         reporter.onDeparted(departure);
-moves.onDeparted(departure);
+        moves.onDeparted(departure);
     }
 
     @Override

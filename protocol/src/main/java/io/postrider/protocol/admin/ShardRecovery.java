@@ -1,13 +1,13 @@
 package io.postrider.protocol.admin;
 
-import io.postrider.protocol.rpc.ClusterResponse;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.admin.StatusBuilder.LocatedReplica;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
@@ -162,26 +162,28 @@ final class ShardRecovery {
     /** Without a catalog the topology may lack a voter or its current address, which the replica on {@code node} knows. */
     private void trustUnreportedVoters(NodeInfo node, List<LocatedReplica> replicas) {
         int shardId = replicas.getFirst().report().shardId();
-        replicaCalls.add(router.callNodeOrRelay(node, shardId, () -> relay, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
-            if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
-                // A learner of the committed membership votes once its promotion is appended.
-                notLeader.membership().listMembers().stream()
-                        .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
-                        .forEach(voter -> trustVoter(voter, shardId));
-            }
-        }));
+        replicaCalls.add(router.callNodeOrRelay(
+                node, shardId, () -> relay, new ClusterRequest.Ping(), CALL_TIMEOUT_MS, response -> {
+                    if (response instanceof Response.NotLeader notLeader && notLeader.membership() != null) {
+                        // A learner of the committed membership votes once its promotion is appended.
+                        notLeader.membership().listMembers().stream()
+                                .filter(voter -> replicas.stream().noneMatch(replica -> replica.nodeId() == voter.id()))
+                                .forEach(voter -> trustVoter(voter, shardId));
+                    }
+                }));
     }
 
     private void trustVoter(NodeInfo voter, int shardId) {
         ClusterRequest request = new ClusterRequest.GetNodeReport(true);
-        replicaCalls.add(router.callNodeOrRelay(voter, ShardIds.CATALOG, () -> relay, request, CALL_TIMEOUT_MS, response -> {
-            if (response instanceof ClusterResponse.NodeReports result) {
-                result.reports().stream()
-                        .flatMap(report -> report.replicas().stream())
-                        .filter(replica -> replica.shardId() == shardId)
-                        .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS));
-}
-}));
+        replicaCalls.add(router.callNodeOrRelay(
+                voter, ShardIds.CATALOG, () -> relay, request, CALL_TIMEOUT_MS, response -> {
+                    if (response instanceof ClusterResponse.NodeReports result) {
+                        result.reports().stream()
+                                .flatMap(report -> report.replicas().stream())
+                                .filter(replica -> replica.shardId() == shardId)
+                                .forEach(replica -> requestRecovery(voter, replica, RecoveryMode.TRUST_DISKS));
+                    }
+                }));
     }
 
     private void requestRecovery(NodeInfo node, NodeReport.ReplicaReport replica, RecoveryMode mode) {

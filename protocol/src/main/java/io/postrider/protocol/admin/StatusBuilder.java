@@ -108,8 +108,12 @@ final class StatusBuilder {
                         .flatMap(leader -> leader.report().problems().stream())
                         .toList());
         addReasons(reasons, NodeProblems.describeSlowNodes(reportsByNode.values(), this::describeNode));
-        addReasons(reasons, reportsByNode.values().stream().flatMap(node -> node.problems().stream()).toList());
-addReasons(reasons, describeUnstartedShards());
+        addReasons(
+                reasons,
+                reportsByNode.values().stream()
+                        .flatMap(node -> node.problems().stream())
+                        .toList());
+        addReasons(reasons, describeUnstartedShards());
         addReasons(reasons, NodeProblems.describeClocks(reportsByNode.values(), this::describeNode));
         List<ShardReport> reports = listShardReports();
         addReasons(
@@ -167,7 +171,10 @@ addReasons(reasons, describeUnstartedShards());
             if (leader != null) {
                 Objects.requireNonNull(reportsByNode.get(leader.nodeId())).shards().stream()
                         .filter(report -> report.shardId() == shardId)
-                        .forEach(reports::add); } } return TransitMerger.addMailboxesInTransit(reports);
+                        .forEach(reports::add);
+            }
+        }
+        return TransitMerger.addMailboxesInTransit(reports);
     }
 
     private boolean isSettled() {
@@ -209,7 +216,8 @@ addReasons(reasons, describeUnstartedShards());
             } else {
                 listSilentFollowers(leader, voterId).stream()
                         .findFirst()
-                        .ifPresent(peerId -> causes.add(describeNode(voterId) + " cannot reach " + describeNode(peerId)));
+                        .ifPresent(
+                                peerId -> causes.add(describeNode(voterId) + " cannot reach " + describeNode(peerId)));
             }
         }
         int liveCount = leader.voterIds().size() - causes.size();
@@ -240,7 +248,9 @@ addReasons(reasons, describeUnstartedShards());
         return listReplicas(leader.shardId()).stream()
                 .filter(replica -> replica.nodeId() == voterId)
                 .flatMap(replica -> replica.report().silentIds().stream())
-                .filter(peerId -> reportsByNode.containsKey(peerId) && leader.voterIds().contains(peerId) && !leader.silentIds().contains(peerId))
+                .filter(peerId -> reportsByNode.containsKey(peerId)
+                        && leader.voterIds().contains(peerId)
+                        && !leader.silentIds().contains(peerId))
                 .toList();
     }
 
@@ -304,7 +314,7 @@ addReasons(reasons, describeUnstartedShards());
             case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
             case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
             case LAGGING_OUTBOX -> "has a lagging outbox";
-case HEAP_SHORTAGE -> null;
+            case HEAP_SHORTAGE -> null;
             case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";
         };

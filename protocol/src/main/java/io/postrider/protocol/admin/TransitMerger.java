@@ -1,13 +1,14 @@
 package io.postrider.protocol.admin;
 
-import java.util.ArrayList;
-import java.util.Map;
 import io.postrider.protocol.cluster.ShardReport;
-import java.util.List;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+
 /** Counts a mailbox at its source if it departed before the source's report and arrived after the destination's. */
 final class TransitMerger {
     private TransitMerger() {}
@@ -16,12 +17,17 @@ final class TransitMerger {
         Map<Integer, Predicate<ShardReport.DepartedMailbox>> transitChecks = new HashMap<>();
         for (ShardReport report : reports) {
             Set<Long> openIds = new HashSet<>(report.transfers().openReservationIds());
-            transitChecks.put(report.shardId(), mailbox -> mailbox.reservationId() > report.transfers().lastReservationId() || openIds.contains(mailbox.reservationId()));
+            transitChecks.put(
+                    report.shardId(),
+                    mailbox -> mailbox.reservationId() > report.transfers().lastReservationId()
+                            || openIds.contains(mailbox.reservationId()));
         }
         List<ShardReport> merged = new ArrayList<>();
         for (ShardReport report : reports) {
             List<ShardReport.DepartedMailbox> mailboxes = report.transfers().departures().stream()
-                    .filter(mailbox -> transitChecks.getOrDefault(mailbox.destinationShardId(), _ -> false).test(mailbox))
+                    .filter(mailbox -> transitChecks
+                            .getOrDefault(mailbox.destinationShardId(), _ -> false)
+                            .test(mailbox))
                     .toList();
             merged.add(addMailboxes(report, mailboxes));
         }
@@ -42,8 +48,21 @@ final class TransitMerger {
                 suspendedCount += problem.kind() == ShardReport.Problem.Kind.SUSPENDED_GROUP ? 1 : 0;
             }
         }
-        return new ShardReport(report.shardId(), report.leaderId(), report.mailboxCount() + mailboxes.size(), report.backlogBytes(),
-                suspendedCount, deadLetterCount, report.moveCount(), report.isDiskFull(), report.totals(), problems, report.moves(),
-                report.hottest(), problemCounts, report.lagging(), ShardReport.Transfers.NONE);
+        return new ShardReport(
+                report.shardId(),
+                report.leaderId(),
+                report.mailboxCount() + mailboxes.size(),
+                report.backlogBytes(),
+                suspendedCount,
+                deadLetterCount,
+                report.moveCount(),
+                report.isDiskFull(),
+                report.totals(),
+                problems,
+                report.moves(),
+                report.hottest(),
+                problemCounts,
+                report.lagging(),
+                ShardReport.Transfers.NONE);
     }
 }

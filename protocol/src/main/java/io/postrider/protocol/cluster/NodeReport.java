@@ -17,7 +17,9 @@ public record NodeReport(
         List<ReplicaReport> replicas,
         List<ShardReport> shards,
         boolean isDiskStalled,
-        int delayMs, ClockOffset clockOffset, List<String> problems) {
+        int delayMs,
+        ClockOffset clockOffset,
+        List<String> problems) {
     /** The bounds of how far the node's wall clock is ahead of that of the process which holds the report. */
     public record ClockOffset(long minMs, long maxMs) {
         public static final ClockOffset ZERO = new ClockOffset(0, 0);
@@ -31,7 +33,8 @@ public record NodeReport(
                 shards,
                 isDiskStalled,
                 delayMs,
-                new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs), problems);
+                new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs),
+                problems);
     }
 
     /**

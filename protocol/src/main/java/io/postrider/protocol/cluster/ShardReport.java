@@ -24,7 +24,8 @@ public record ShardReport(
         List<Move> moves,
         List<HotMailbox> hottest,
         List<Integer> problemCounts,
-        List<LaggingMailbox> lagging, Transfers transfers) {
+        List<LaggingMailbox> lagging,
+        Transfers transfers) {
 
     /** Shows, together with another shard's report, which mailboxes are in neither. */
     public record Transfers(List<DepartedMailbox> departures, long lastReservationId, List<Long> openReservationIds) {
@@ -32,7 +33,8 @@ public record ShardReport(
     }
 
     /** A mailbox as it was at its recent departure. */
-    public record DepartedMailbox(int destinationShardId, long reservationId, int deadLetterCount, List<Problem> problems) {}
+    public record DepartedMailbox(
+            int destinationShardId, long reservationId, int deadLetterCount, List<Problem> problems) {}
     /** Work done as the leader. */
     public record Totals(
             long acceptedMessages,
@@ -63,7 +65,9 @@ public record ShardReport(
             LAGGING_GROUP,
             STUCK_HANDLER,
             HEAP_SHORTAGE,
-            FAILING_GROUP, LAGGING_OUTBOX }
+            FAILING_GROUP,
+            LAGGING_OUTBOX
+        }
     }
 
     public record Move(String mailbox, int destinationShardId, String phase, long ageMs) {}

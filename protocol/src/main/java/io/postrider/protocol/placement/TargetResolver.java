@@ -240,7 +240,7 @@ public final class TargetResolver {
                 return;
             }
             Request request = new ClusterRequest.CheckEligibility();
- List<Failure> refusals = new ArrayList<>();
+            List<Failure> refusals = new ArrayList<>();
             for (NodeInfo node : nodes.subList(0, openProbeCount)) {
                 pendingSteps.add(caller.callNode(node, ShardIds.CATALOG, request, PROBE_TIMEOUT_MS, response -> {
                     if (!(response instanceof Failure failure)) {
@@ -287,8 +287,7 @@ public final class TargetResolver {
                 return;
             }
             cancel();
-            onFailed.accept(new Failure(
-                    code, "target " + target.formatLabels() + " has no live node: " + reason));
+            onFailed.accept(new Failure(code, "target " + target.formatLabels() + " has no live node: " + reason));
         }
 
         private void cancelSteps() {

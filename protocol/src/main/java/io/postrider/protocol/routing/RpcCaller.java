@@ -1,6 +1,5 @@
 package io.postrider.protocol.routing;
 
-import java.util.Objects;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
@@ -18,6 +17,7 @@ import io.postrider.protocol.runtime.Peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -76,7 +76,9 @@ public final class RpcCaller {
     }
 
     /** When the request is due again or its connection fails, it goes through the node that {@code relaySupplier} returns. */
-    public Cancellable callNode(NodeInfo node, @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
+    public Cancellable callNode(
+            NodeInfo node,
+            @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
             int shardId,
             Request request,
             long timeoutMs,
@@ -120,7 +122,8 @@ public final class RpcCaller {
 
     private void forEachCall(Consumer<NodeCall> action) {
         for (NodeCall call : List.copyOf(nodeCalls)) {
-            if (nodeCalls.contains(call)) { action.accept(call);
+            if (nodeCalls.contains(call)) {
+                action.accept(call);
             }
         }
     }
@@ -163,7 +166,9 @@ public final class RpcCaller {
         private @Nullable Peer relayPeer;
         private boolean hasConnectionFailed;
 
-        NodeCall(NodeInfo node, @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
+        NodeCall(
+                NodeInfo node,
+                @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
                 int shardId,
                 Request request,
                 long timeoutMs,
@@ -182,8 +187,7 @@ public final class RpcCaller {
             long delayMs = Math.min(remainingMs, Math.max(MIN_RETRANSMIT_INTERVAL_MS, timeoutMs / 2));
             timer = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> {
                 if (remainingMs > delayMs) {
-                    transmitRequest(Objects.requireNonNullElse(selectRelayPath(), peer),
-                            remainingMs - delayMs);
+                    transmitRequest(Objects.requireNonNullElse(selectRelayPath(), peer), remainingMs - delayMs);
                 } else {
                     failCall("did not respond within " + timeoutMs + " ms");
                 }
@@ -234,7 +238,7 @@ public final class RpcCaller {
         @Override
         public void cancel() {
             timer.cancel();
- relayTimer.cancel();
+            relayTimer.cancel();
             exchange.close();
             nodeCalls.remove(this);
         }

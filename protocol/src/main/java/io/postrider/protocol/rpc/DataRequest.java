@@ -134,7 +134,9 @@ public sealed interface DataRequest extends Request {
             long streamId,
             int chunkIndex,
             boolean last,
-            Slice parts, List<GroupCode> codes, boolean mayUseReserve)
+            Slice parts,
+            List<GroupCode> codes,
+            boolean mayUseReserve)
             implements DataRequest {
         CopyChunk withCodes(List<GroupCode> newCodes) {
             return new CopyChunk(mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes, mayUseReserve);

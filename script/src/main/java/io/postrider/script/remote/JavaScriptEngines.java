@@ -1,6 +1,5 @@
 package io.postrider.script.remote;
 
-import org.jspecify.annotations.Nullable;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -13,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Creates each event loop's view of the node's worker processes. No process starts before JavaScript has to run. */
 public final class JavaScriptEngines implements AutoCloseable {

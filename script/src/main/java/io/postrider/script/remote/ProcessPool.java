@@ -1,10 +1,10 @@
 package io.postrider.script.remote;
 
-import java.util.concurrent.TimeUnit;
 import io.postrider.protocol.model.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The worker processes of a node: one that most workers share, and one for each worker of long runs. Thread-safe. */
@@ -80,7 +80,10 @@ final class ProcessPool implements WorkerProcess.Listener {
             lastStartFailure = null;
         } else if (!process.isKilled()) {
             startFailureCount++;
-            lastStartFailure = new StartFailure(String.valueOf(failure.getMessage()).lines().findFirst().orElse(""), isDedicated, System.nanoTime());
+            lastStartFailure = new StartFailure(
+                    String.valueOf(failure.getMessage()).lines().findFirst().orElse(""),
+                    isDedicated,
+                    System.nanoTime());
         }
     }
 
@@ -100,7 +103,7 @@ final class ProcessPool implements WorkerProcess.Listener {
         WorkerProcess process = new WorkerProcess(kind, limits, isDedicated, spareIsolateCount, this);
         processes.removeIf(earlier -> !earlier.isUsable());
         processes.add(process);
- var _ = process.socketPath.whenComplete((_, failure) -> recordStart(process, isDedicated, failure));
+        var _ = process.socketPath.whenComplete((_, failure) -> recordStart(process, isDedicated, failure));
         if (isClosed) {
             process.kill();
         }

@@ -1,8 +1,10 @@
 package io.postrider.script.remote;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.protocol.model.Limits;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ProcessPoolTest {
     private static final String CLASS_PATH_PROPERTY = "java.class.path";
 

@@ -1,8 +1,5 @@
 package io.postrider.server.node;
 
-import java.util.stream.Stream;
-import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.core.catalog.CatalogCommand;
 import io.postrider.core.catalog.CatalogShard;
 import io.postrider.core.context.ShardContext;
@@ -14,6 +11,8 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
@@ -41,6 +40,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one event loop. Only {@link #getWaitReason} may be called from other threads. */
@@ -235,7 +235,8 @@ final class NodeLoop implements HostListener, LoopContext {
                 reports,
                 isDiskStalled,
                 getHost().getDelayMonitor().getDelay().sustainedMs(),
-                NodeReport.ClockOffset.ZERO, Stream.ofNullable(checkEligibility()).map(Failure::message).toList());
+                NodeReport.ClockOffset.ZERO,
+                Stream.ofNullable(checkEligibility()).map(Failure::message).toList());
     }
 
     void handOver(Runnable onDone) {

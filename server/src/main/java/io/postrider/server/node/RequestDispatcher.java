@@ -1,7 +1,5 @@
 package io.postrider.server.node;
 
-import java.util.Objects;
-import io.postrider.server.node.placement.LoopContext;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
@@ -26,9 +24,11 @@ import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.serving.HeldWatches;
 import io.postrider.server.node.serving.RequestRelay;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Passes each request that one event loop receives to a shard's leader, to a replica's supervisor or to the agent. */
@@ -37,7 +37,7 @@ final class RequestDispatcher implements Network.Receiver {
     private final Router router;
     private final Map<Integer, ShardSupervisor> supervisors;
     private final RequestRelay relay;
- private final LoopContext loop;
+    private final LoopContext loop;
     private final HeldWatches nodeWatches = new HeldWatches();
 
     /** Equal for the retransmissions of one call on one connection. */
@@ -57,8 +57,13 @@ final class RequestDispatcher implements Network.Receiver {
         }
     }
 
-    RequestDispatcher(NodeAgent agent, Router router, Network network, Map<Integer, ShardSupervisor> supervisors, LoopContext loop) {
- this.loop = loop;
+    RequestDispatcher(
+            NodeAgent agent,
+            Router router,
+            Network network,
+            Map<Integer, ShardSupervisor> supervisors,
+            LoopContext loop) {
+        this.loop = loop;
         this.agent = agent;
         this.router = router;
         this.supervisors = supervisors;
@@ -139,8 +144,9 @@ final class RequestDispatcher implements Network.Receiver {
                 responder.accept(agent.getControllers().readCopy(get.knownVersion()));
             case ClusterRequest.WatchLeader _, ClusterRequest.WatchNode _ ->
                 responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, "a watch request cannot be relayed"));
-            case ClusterRequest.CheckEligibility _ -> responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
- case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
+            case ClusterRequest.CheckEligibility _ ->
+                responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
+            case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
 
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,

@@ -1,7 +1,5 @@
 package io.postrider.server.node;
 
-import io.postrider.server.node.placement.FollowerLinkCheck;
-import io.postrider.server.node.placement.EligibilityCheck;
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -23,6 +21,8 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.placement.Delegation;
+import io.postrider.server.node.placement.EligibilityCheck;
+import io.postrider.server.node.placement.FollowerLinkCheck;
 import io.postrider.server.node.placement.LeadershipTransfer;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.placement.MembershipReconciler;
@@ -66,8 +66,8 @@ final class ShardSupervisor {
     private final ControllerQuorum controllers;
     private final SlowLeaderCheck slowLeaderCheck;
     private final EligibilityCheck eligibilityCheck;
-private final FollowerLinkCheck followerLinkCheck;
-private final ReturnBackoff returnBackoff;
+    private final FollowerLinkCheck followerLinkCheck;
+    private final ReturnBackoff returnBackoff;
     private final Delegation delegation;
     private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
@@ -102,8 +102,8 @@ private final ReturnBackoff returnBackoff;
         heldPings = new HeldPings(eventLoop, replica, this::answerPing);
         slowLeaderCheck = new SlowLeaderCheck(loop, replica);
         eligibilityCheck = new EligibilityCheck(loop, replica);
-followerLinkCheck = new FollowerLinkCheck(loop, replica);
-returnBackoff = new ReturnBackoff(eventLoop);
+        followerLinkCheck = new FollowerLinkCheck(loop, replica);
+        returnBackoff = new ReturnBackoff(eventLoop);
         delegation = new Delegation(loop, replica);
         planAge = new Stopwatch(eventLoop);
         leaderlessAge = new Stopwatch(eventLoop);
@@ -143,8 +143,8 @@ returnBackoff = new ReturnBackoff(eventLoop);
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
         observeLeader();
-eligibilityCheck.resignIfIneligible();
-followerLinkCheck.probeLinks();
+        eligibilityCheck.resignIfIneligible();
+        followerLinkCheck.probeLinks();
         if (transfer != null && plan != null) {
             transfer.delegateIfBusy(plan);
         }
@@ -211,7 +211,10 @@ followerLinkCheck.probeLinks();
                 status.lastLogTerm(),
                 status.lastLogIndex(),
                 NodeInfo.listIds(replica.getMembership().voters()),
-                NodeInfo.listIds(shard.isLeader() ? MembershipReconciler.listSilentNodes(status) : followerLinkCheck.listSilentNodes()),
+                NodeInfo.listIds(
+                        shard.isLeader()
+                                ? MembershipReconciler.listSilentNodes(status)
+                                : followerLinkCheck.listSilentNodes()),
                 reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
                 status.waitReason(),
                 status.isLagging(),
@@ -297,7 +300,8 @@ followerLinkCheck.probeLinks();
     }
 
     private boolean acceptsLeadership(ClusterRequest.OfferLeadership offer) {
-        return !loop.isStopping() && loop.checkEligibility() == null
+        return !loop.isStopping()
+                && loop.checkEligibility() == null
                 && !SlowLeaderCheck.isTooSlowToLead(
                         loop.getHost().getDelayMonitor().getDelay(), offer.highDelayMs())
                 && (plan == null

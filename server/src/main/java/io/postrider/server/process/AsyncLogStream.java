@@ -1,10 +1,11 @@
 package io.postrider.server.process;
 
-import java.io.IOException;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
-import java.util.concurrent.TimeUnit;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+
 /** Writes on a thread of its own, so that a blocked standard error stops no event loop. It drops what exceeds its buffer. */
 final class AsyncLogStream extends OutputStream {
     private static final int MAX_BUFFERED_BYTES = 1 << 20;
@@ -66,8 +67,9 @@ final class AsyncLogStream extends OutputStream {
         ByteArrayOutputStream taken = buffer;
         buffer = new ByteArrayOutputStream();
         if (droppedBytes > 0) {
-            taken.writeBytes(("\npostrider: dropped " + droppedBytes + " bytes of log, because standard error was blocked\n")
-                    .getBytes(StandardCharsets.UTF_8));
+            taken.writeBytes(
+                    ("\npostrider: dropped " + droppedBytes + " bytes of log, because standard error was blocked\n")
+                            .getBytes(StandardCharsets.UTF_8));
             droppedBytes = 0;
         }
         return taken;

@@ -1,6 +1,5 @@
 package io.postrider.server.process;
 
-import java.io.IOException;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -13,6 +12,7 @@ import io.postrider.transport.ClusterFile;
 import io.postrider.transport.JsonFiles;
 import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ final class DuplicateNodeCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateNodeCheck.class);
     private static final String ADDRESS_FILE = "address.json";
     private static final String SUPERSEDED_FILE = "superseded";
- private static final int PROBE_TIMEOUT_MS = 3000;
+    private static final int PROBE_TIMEOUT_MS = 3000;
 
     /** The address that the node last advertised. */
     record Address(String host, int port) {}
@@ -50,7 +50,8 @@ final class DuplicateNodeCheck {
         Path marker = directory.resolve(SUPERSEDED_FILE);
         if (Files.exists(marker)) {
             throw new IllegalStateException("another process has started as " + self.getName() + " on a copy of "
-                    + directory + "; use an empty directory to join as a new node, or stop that process and delete " + marker);
+                    + directory + "; use an empty directory to join as a new node, or stop that process and delete "
+                    + marker);
         }
         Path file = directory.resolve(ADDRESS_FILE);
         Address current = new Address(self.host(), self.port());

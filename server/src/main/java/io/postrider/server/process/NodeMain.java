@@ -1,13 +1,13 @@
 package io.postrider.server.process;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-import java.nio.charset.StandardCharsets;
-import java.io.PrintStream;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.transport.FileErrors;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ public final class NodeMain {
 
     static void runNode(String argument, NodeSettings settings) throws InterruptedException {
         System.setErr(new PrintStream(LOG_STREAM, false, StandardCharsets.UTF_8));
- Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         NodeProcess node;
         try {
             node = new NodeProcess(NodeOptions.parseArgument(argument), settings, NodeMain::haltProcess);
@@ -37,13 +37,13 @@ public final class NodeMain {
                             ? FileErrors.describeFailure(failure)
                             : exception.getMessage()));
             LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
- System.exit(1);
+            System.exit(1);
             return;
         }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-node.handOverLeadership();
-LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
-}));
+            node.handOverLeadership();
+            LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
+        }));
         node.runMaintenance();
     }
 
@@ -51,7 +51,7 @@ LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
     private static void haltProcess(Throwable failure) {
         try {
             LOGGER.error("Halting after an uncaught exception", failure);
-LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
+            LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
         } finally {
             Runtime.getRuntime().halt(1);
         }

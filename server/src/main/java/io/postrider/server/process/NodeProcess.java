@@ -1,12 +1,12 @@
 package io.postrider.server.process;
 
-import io.postrider.replication.api.SupersededException;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
 import io.postrider.server.http.HttpServer;

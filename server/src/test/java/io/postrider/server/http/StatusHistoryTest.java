@@ -55,7 +55,21 @@ class StatusHistoryTest {
                 List.of(new StageLatency(StageLatency.Stage.REPLICATION, bucketCounts, 0)),
                 0);
         ShardReport report = new ShardReport(
-                9, 1, 0, 0, 0, 0, 0, false, totals, List.of(), List.of(), List.of(), List.of(), List.of(), ShardReport.Transfers.NONE);
+                9,
+                1,
+                0,
+                0,
+                0,
+                0,
+                0,
+                false,
+                totals,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                ShardReport.Transfers.NONE);
         return new ClusterStatus(List.of(), true, List.of(), List.of(), List.of(report));
     }
 }

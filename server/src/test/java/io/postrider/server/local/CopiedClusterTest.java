@@ -49,12 +49,14 @@ class CopiedClusterTest {
         Path originalDirectory = directory.resolve("original");
         Path copyDirectory = directory.resolve("copy");
         try (LocalCluster original = LocalCluster.start(new LocalClusterOptions(originalDirectory))) {
-            ProcessHandle process = original.findProcess(original.listNodes().getFirst()).orElseThrow();
+            ProcessHandle process =
+                    original.findProcess(original.listNodes().getFirst()).orElseThrow();
             copyIdentities(originalDirectory, copyDirectory);
             LocalNode node = LocalCluster.open(copyDirectory).listNodes().getFirst();
             // The copy then cannot find its original, as in a partition.
             Files.delete(node.dataDirectory().resolve("address.json"));
-            ProcessHandle copy = startAtAnotherAddress(copyDirectory, node).findProcess().orElseThrow();
+            ProcessHandle copy =
+                    startAtAnotherAddress(copyDirectory, node).findProcess().orElseThrow();
             try {
                 assertThat(process.onExit()).succeedsWithin(Duration.ofMinutes(2));
                 assertThatThrownBy(() -> {

@@ -1,16 +1,17 @@
 package io.postrider.server.process;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.slf4j.LoggerFactory;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 class BlockedLogTest {
     @TempDir
@@ -34,14 +35,31 @@ class BlockedLogTest {
 
     @Test
     void loggerDoesNotWaitForStandardError() throws IOException {
-        NodeOptions options = new NodeOptions(directory.resolve("missing.json").toString(), directory.toString(), List.of(), Map.of(), "127.0.0.1", "127.0.0.1", "region", "site", "machine", "");
-        Process process = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp",
-                System.getProperty("java.class.path"), VerboseNodeMain.class.getName(), options.formatArgument()).start();
+        NodeOptions options = new NodeOptions(
+                directory.resolve("missing.json").toString(),
+                directory.toString(),
+                List.of(),
+                Map.of(),
+                "127.0.0.1",
+                "127.0.0.1",
+                "region",
+                "site",
+                "machine",
+                "");
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        VerboseNodeMain.class.getName(),
+                        options.formatArgument())
+                .start();
         try (BufferedReader log = process.errorReader()) {
-            assertThat(CompletableFuture.supplyAsync(() -> process.inputReader().lines().anyMatch("logged"::equals)))
+            assertThat(CompletableFuture.supplyAsync(
+                            () -> process.inputReader().lines().anyMatch("logged"::equals)))
                     .succeedsWithin(Duration.ofMinutes(1))
                     .isEqualTo(true);
-            assertThat(CompletableFuture.supplyAsync(() -> log.lines().anyMatch(line -> line.startsWith("postrider: dropped"))))
+            assertThat(CompletableFuture.supplyAsync(
+                            () -> log.lines().anyMatch(line -> line.startsWith("postrider: dropped"))))
                     .succeedsWithin(Duration.ofMinutes(1))
                     .isEqualTo(true);
         } finally {

@@ -24,7 +24,7 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
     final NodeInfo node;
 
     private final EventLoop loop;
-private @Nullable String workerStartFailure;
+    private @Nullable String workerStartFailure;
     private final List<SimulatedWorker> openWorkers = new ArrayList<>();
 
     public SimulatedEngine(HandlerRuntime runtime, EventLoop loop, NodeInfo node) {

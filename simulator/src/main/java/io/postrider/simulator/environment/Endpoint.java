@@ -105,7 +105,9 @@ public final class Endpoint implements Network {
                 if (listener == null) {
                     return;
                 }
-                if (!listener.process.isAlive() || process.host.rejectedDestinations.get(listener.process.host.index) || (key.nodeId() != 0 && key.nodeId() != listener.nodeId)) {
+                if (!listener.process.isAlive()
+                        || process.host.rejectedDestinations.get(listener.process.host.index)
+                        || (key.nodeId() != 0 && key.nodeId() != listener.nodeId)) {
                     notifyDisconnect(this, listener.process.host);
                     return;
                 }

@@ -7,7 +7,7 @@ public final class Host {
     final int index;
     final BitSet blockedDestinations = new BitSet();
     final BitSet rejectedDestinations = new BitSet();
-long wallClockOffsetMs;
+    long wallClockOffsetMs;
     boolean powered = true;
 
     long addedDiskLatencyMs;

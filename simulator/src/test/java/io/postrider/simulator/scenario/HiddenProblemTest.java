@@ -1,18 +1,20 @@
 package io.postrider.simulator.scenario;
 
-import java.util.List;
-import io.postrider.simulator.engine.HandlerBehavior;
-import java.util.concurrent.CompletableFuture;
-import io.postrider.protocol.model.Target;
-import io.postrider.protocol.cluster.ClusterStatus;
-import org.junit.jupiter.api.Test;
-import io.postrider.simulator.environment.Host;
-import io.postrider.protocol.cluster.ShardReport;
-import io.postrider.core.handler.Effect;
-import io.postrider.simulator.harness.ClusterSpec;
-import io.postrider.protocol.model.MailboxSpec;
-import io.postrider.simulator.history.MailboxHistory;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 /** Problems that no single leader's replicas and inboxes show make the cluster unhealthy. */
 class HiddenProblemTest {
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(4));
@@ -26,13 +28,18 @@ class HiddenProblemTest {
                 .toList();
         followers.getFirst().blockFramesTo(followers.getLast());
         scenario.scheduler.runFor(60_000);
-        assertThat(getStatus().degradedShards()).anyMatch(shard -> shard.shardId() == mailbox.shardId && shard.reason().contains("cannot reach"));
+        assertThat(getStatus().degradedShards())
+                .anyMatch(shard ->
+                        shard.shardId() == mailbox.shardId && shard.reason().contains("cannot reach"));
         assertRecovery();
     }
 
     @Test
     void outboxThatAdvancesButFallsBehindIsReported() {
-        scenario.cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.CreateMailbox(new MailboxSpec("child", Target.ANY, List.of(), null))));
+        scenario.cluster
+                .getHandlers()
+                .setBehavior(run -> run.emitEffect(
+                        new Effect.CreateMailbox(new MailboxSpec("child", Target.ANY, List.of(), null))));
         scenario.cluster.getNetwork().setLatencyNanos(10_000_000);
         scenario.startTraffic(scenario.openStream("rig"), 20_000);
         scenario.scheduler.runFor(5000);
@@ -41,7 +48,10 @@ class HiddenProblemTest {
         scenario.scheduler.runFor(20_000);
         for (int index = 0; index < 10; index++) {
             scenario.scheduler.runFor(1000);
-            assertThat(getStatus().reasons()).singleElement().asString().startsWith("mailbox 'rig' has a lagging outbox");
+            assertThat(getStatus().reasons())
+                    .singleElement()
+                    .asString()
+                    .startsWith("mailbox 'rig' has a lagging outbox");
         }
         scenario.cluster.getNetwork().setLatencyNanos(200_000);
         assertRecovery();
@@ -51,7 +61,8 @@ class HiddenProblemTest {
     void problemsOfMovingMailboxAreReported() {
         scenario.cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.DeleteMailbox("missing", false)));
         scenario.openStream("rig");
-        scenario.cluster.waitUntil("the effect has failed", () -> !mailbox.state.getDeadLetters().isEmpty());
+        scenario.cluster.waitUntil(
+                "the effect has failed", () -> !mailbox.state.getDeadLetters().isEmpty());
         scenario.cluster.getHandlers().setBehavior(HandlerBehavior.NO_EFFECTS);
 
         for (int index = 1; index <= 12; index++) {

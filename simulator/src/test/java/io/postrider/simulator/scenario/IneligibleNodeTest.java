@@ -1,20 +1,22 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.simulator.engine.HandlerBehavior;
-import java.util.concurrent.CompletableFuture;
-import io.postrider.protocol.runtime.FrameType;
-import org.junit.jupiter.api.Test;
-import io.postrider.simulator.environment.SimulatedNetwork;
-import io.postrider.simulator.engine.SimulatedEngine;
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.simulator.history.SendStream;
-import io.postrider.protocol.rpc.RequestFrame;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.ErrorCode;
-import java.util.List;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.HandlerBehavior;
+import io.postrider.simulator.engine.SimulatedEngine;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.postrider.simulator.history.SendStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 /** A node with a full disk or without workers keeps no mailbox from working. */
 class IneligibleNodeTest {
     private static final int FREE_BYTES = 200 << 10;
@@ -45,11 +47,13 @@ class IneligibleNodeTest {
     void departedMailboxArrivesOnFullDisks() {
         scenario.cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.DeleteMailbox("missing", false)));
         scenario.sendMessages(stream, 30);
-        scenario.cluster.waitUntil("the effects have failed", () -> mailbox.state.getDeadLetters().size() >= 30);
+        scenario.cluster.waitUntil(
+                "the effects have failed", () -> mailbox.state.getDeadLetters().size() >= 30);
         scenario.cluster.getHandlers().setBehavior(HandlerBehavior.NO_EFFECTS);
         SimulatedNetwork.FrameFilter chunkFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
                 || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk);
-        CompletableFuture<?> departure = scenario.runAtStep("Depart", () -> scenario.cluster.getNetwork().addFilter(chunkFilter));
+        CompletableFuture<?> departure =
+                scenario.runAtStep("Depart", () -> scenario.cluster.getNetwork().addFilter(chunkFilter));
         CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
         scenario.cluster.await(departure);
         scenario.cluster.getMachines().forEach(IneligibleNodeTest::fillDisk);
@@ -70,7 +74,10 @@ class IneligibleNodeTest {
         assertThat(scenario.getLeaderMachine(mailbox.shardId)).isNotSameAs(machine);
         scenario.sendMessages(stream, 3);
         assertThat(stream.getFailure()).isNull();
-        assertThat(scenario.cluster.await(scenario.operator.getStatus()).reasons()).singleElement().asString().contains(cause);
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).reasons())
+                .singleElement()
+                .asString()
+                .contains(cause);
         scenario.assertFailure(scenario.startCreation("new", machine), code, cause);
     }
 

@@ -1,10 +1,10 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.cluster.ClusterStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
@@ -217,7 +217,8 @@ class LostLinkTest {
         SimulatedMachine machine = scenario.getMachine(2);
         SimulatedClient client = scenario.cluster.addClient(Role.OPERATOR);
         client.host().rejectConnectionsTo(machine.getHost());
-        assertThat(scenario.cluster.await(client.operations().getStatus()).reasons()).isEmpty();
+        assertThat(scenario.cluster.await(client.operations().getStatus()).reasons())
+                .isEmpty();
 
         machine.kill();
         scenario.scheduler.runFor(5000);

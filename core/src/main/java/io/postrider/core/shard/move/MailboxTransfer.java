@@ -151,7 +151,7 @@ final class MailboxTransfer {
     private void startRound(Runnable onCopied) {
         onRoundCopied = onCopied;
         roundEndOffset = mailbox.inbox.getNextOffset();
- roundBytes = 0;
+        roundBytes = 0;
         hasUnsentData = true;
         sendChunks();
     }
@@ -160,7 +160,7 @@ final class MailboxTransfer {
         while (hasUnsentData && unconfirmed.size() < MAX_CHUNKS_IN_FLIGHT) {
             List<GroupCode> codes = new ArrayList<>();
             Slice content = encodeChunk(codes);
- roundBytes += content.length();
+            roundBytes += content.length();
             hasUnsentData = !parts.isEmpty() || copiedOffset < roundEndOffset;
             SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
                     mailbox.id,
@@ -168,7 +168,9 @@ final class MailboxTransfer {
                     streamId,
                     nextChunkIndex++,
                     onRefused == null && !hasUnsentData,
-                    content, codes, onRefused == null && roundBytes <= MAX_RESERVE_BYTES));
+                    content,
+                    codes,
+                    onRefused == null && roundBytes <= MAX_RESERVE_BYTES));
             unconfirmed.add(chunk);
             send(chunk);
         }

@@ -49,7 +49,7 @@ final class LagScanner {
     /** Call it before the groups of {@code mailbox} leave the scheduler. */
     void reportMailbox(Mailbox mailbox, ProblemList problems) {
         // The departure has detached the timers from the clock of this shard.
-Scan scan = new Scan(false);
+        Scan scan = new Scan(false);
         scan.addMailbox(mailbox);
         addProblems(scan, problems);
     }

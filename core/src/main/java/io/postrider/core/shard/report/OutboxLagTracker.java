@@ -1,13 +1,14 @@
 package io.postrider.core.shard.report;
 
-import io.postrider.core.shard.term.DeferredTask;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayDeque;
-import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.mailbox.Outbox;
-import java.util.List;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Finds the outboxes whose oldest effect is late. Effects carry no time, so it samples the end of each busy outbox. */
 final class OutboxLagTracker {
     private static final long SAMPLE_INTERVAL_MS = 2500;
@@ -38,7 +39,9 @@ final class OutboxLagTracker {
 
     boolean isLagging(Mailbox mailbox) {
         ArrayDeque<Outbox.Position> samples = samplesByMailbox.get(mailbox);
-        return samples != null && samples.size() == SAMPLE_COUNT && hasEffects(mailbox)
+        return samples != null
+                && samples.size() == SAMPLE_COUNT
+                && hasEffects(mailbox)
                 && mailbox.getOrCreateOutbox().hasEffectBefore(samples.getFirst());
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.report;
 
-import io.postrider.core.state.Departure;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.move.MoveDriver;
@@ -9,6 +8,7 @@ import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Departure;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.cluster.ShardReport.Problem;
 import io.postrider.protocol.model.DeadLetter;
@@ -32,8 +32,8 @@ public final class ShardReporter {
     private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
     private final RateTracker rates;
-private final OutboxLagTracker outboxLags;
-private final RecentDepartures departures;
+    private final OutboxLagTracker outboxLags;
+    private final RecentDepartures departures;
 
     /** The node's limit at the last report. */
     private long maxBacklogCount = Long.MAX_VALUE;
@@ -45,8 +45,8 @@ private final RecentDepartures departures;
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
         rates = new RateTracker(leadership);
-outboxLags = new OutboxLagTracker(leadership);
-departures = new RecentDepartures(leadership);
+        outboxLags = new OutboxLagTracker(leadership);
+        departures = new RecentDepartures(leadership);
     }
 
     public void countMessages(Mailbox mailbox, int messageCount) {
@@ -62,7 +62,7 @@ departures = new RecentDepartures(leadership);
     }
 
     public void onMailboxChanged(Mailbox mailbox) {
-outboxLags.onMailboxChanged(mailbox);
+        outboxLags.onMailboxChanged(mailbox);
         if (isUnhealthy(mailbox)) {
             suspects.put(mailbox.id, mailbox);
         }
@@ -87,7 +87,7 @@ outboxLags.onMailboxChanged(mailbox);
     public ShardReport createReport() {
         maxBacklogCount = growth.budget.getMaxBacklogCount(false);
         suspects.values().removeIf(mailbox -> !isUnhealthy(mailbox));
-outboxLags.listLagging().forEach(mailbox -> suspects.put(mailbox.id, mailbox));
+        outboxLags.listLagging().forEach(mailbox -> suspects.put(mailbox.id, mailbox));
         ProblemList problems = new ProblemList();
         Failure shortage = growth.budget.checkSpace();
         if (shortage != null) {
@@ -134,7 +134,9 @@ outboxLags.listLagging().forEach(mailbox -> suspects.put(mailbox.id, mailbox));
                 problems.listed,
                 listedMoves,
                 rates.getHottest(),
-                problems.listCounts(), lagging, departures.describeTransfers());
+                problems.listCounts(),
+                lagging,
+                departures.describeTransfers());
     }
 
     private boolean isUnhealthy(Mailbox mailbox) {
@@ -195,9 +197,13 @@ outboxLags.listLagging().forEach(mailbox -> suspects.put(mailbox.id, mailbox));
                             + maxBacklogCount));
         }
         if (outboxLags.isLagging(mailbox) && Arrays.stream(mailbox.groups).noneMatch(growth::isPausedByAppliedState)) {
-            problems.addProblem(Problem.Kind.LAGGING_OUTBOX, mailbox.name, "",
-                    () -> mailbox.getOrCreateOutbox().getEntryCount() + " effects are undelivered; the oldest was committed over "
-                            + OutboxLagTracker.MAX_LAG_MS + " ms ago");
+            problems.addProblem(
+                    Problem.Kind.LAGGING_OUTBOX,
+                    mailbox.name,
+                    "",
+                    () -> mailbox.getOrCreateOutbox().getEntryCount()
+                            + " effects are undelivered; the oldest was committed over " + OutboxLagTracker.MAX_LAG_MS
+                            + " ms ago");
         }
         Arrays.stream(mailbox.groups)
                 .filter(growth::isPausedByAppliedState)

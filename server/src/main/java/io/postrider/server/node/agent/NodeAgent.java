@@ -194,7 +194,11 @@ public final class NodeAgent {
                 parts.stream().flatMap(part -> part.shards().stream()).toList(),
                 parts.stream().anyMatch(NodeReport::isDiskStalled),
                 parts.stream().mapToInt(NodeReport::delayMs).max().orElse(0),
-                NodeReport.ClockOffset.ZERO, parts.stream().flatMap(part -> part.problems().stream()).distinct().toList()));
+                NodeReport.ClockOffset.ZERO,
+                parts.stream()
+                        .flatMap(part -> part.problems().stream())
+                        .distinct()
+                        .toList()));
         if (isDetailed) {
             replicas.collectReports(probesDisk, merge);
         } else {

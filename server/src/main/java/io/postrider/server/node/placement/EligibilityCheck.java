@@ -1,15 +1,16 @@
 package io.postrider.server.node.placement;
 
-import java.util.ArrayList;
-import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
-import org.slf4j.Logger;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
-import java.util.List;
-import org.slf4j.LoggerFactory;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.replication.api.Replica;
-import io.postrider.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Makes a leader resign while its disk is full or its node cannot start workers, if a voter can do its work. */
 public final class EligibilityCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(EligibilityCheck.class);
@@ -57,8 +58,13 @@ public final class EligibilityCheck {
     private void transferLeadership(List<NodeInfo> eligibleVoters, Failure reason) {
         // A full disk cannot be part of the successor's quorum.
         int requiredCount = loop.getHost().isDiskFull() ? 2 : 1;
-        if (eligibleVoters.size() >= requiredCount && replica.transferLeadership(eligibleVoters.getFirst().id())) {
-            LOGGER.warn("Shard {}: {}; transferring leadership to {}", replica.getShardId(), reason.message(), eligibleVoters.getFirst().getName());
+        if (eligibleVoters.size() >= requiredCount
+                && replica.transferLeadership(eligibleVoters.getFirst().id())) {
+            LOGGER.warn(
+                    "Shard {}: {}; transferring leadership to {}",
+                    replica.getShardId(),
+                    reason.message(),
+                    eligibleVoters.getFirst().getName());
         }
     }
 }

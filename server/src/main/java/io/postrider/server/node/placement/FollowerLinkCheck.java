@@ -1,14 +1,15 @@
 package io.postrider.server.node.placement;
 
-import java.util.Map;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Request;
-import java.util.List;
-import java.util.LinkedHashMap;
 import io.postrider.replication.api.Replica;
-import io.postrider.protocol.cluster.NodeInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Probes the links between a shard's followers, which carry nothing until an election needs them. */
 public final class FollowerLinkCheck {
     private static final int CHECKS_PER_PROBE = 10;
@@ -34,7 +35,10 @@ public final class FollowerLinkCheck {
         NodeInfo self = loop.getConfig().node();
         // A response covers both directions, so only the lower id of a pair probes.
         List<NodeInfo> peers = replica.getMembership().voters().stream()
-                .filter(voter -> leader != null && leader.id() != self.id() && voter.id() != leader.id() && voter.id() > self.id())
+                .filter(voter -> leader != null
+                        && leader.id() != self.id()
+                        && voter.id() != leader.id()
+                        && voter.id() > self.id())
                 .map(loop.getAddresses()::resolveNode)
                 .toList();
         unansweredCounts.keySet().retainAll(NodeInfo.listIds(peers));

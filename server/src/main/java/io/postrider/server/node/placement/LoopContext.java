@@ -1,12 +1,12 @@
 package io.postrider.server.node.placement;
 
-import org.jspecify.annotations.Nullable;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.access.Router;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.AddressBook;
 import io.postrider.server.node.discovery.CatalogClient;
+import org.jspecify.annotations.Nullable;
 
 /** What the supervision of a replica needs from the event loop that hosts it. */
 public interface LoopContext {

@@ -1,7 +1,5 @@
 package io.postrider.server.node.serving;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -18,7 +16,9 @@ import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +62,7 @@ public final class RequestRelay {
         callersById.put(callerId, caller);
         Peer peer = network.getPeer(destination, shardId);
         callersByDestination.computeIfAbsent(peer, _ -> new LinkedHashSet<>()).add(caller);
-        sendRequest(peer,
-                new ClusterRequest.RelayedRequest(callerId, caller.getPrincipal(), request.frame()));
+        sendRequest(peer, new ClusterRequest.RelayedRequest(callerId, caller.getPrincipal(), request.frame()));
     }
 
     public void forwardResponse(Peer sender, ClusterRequest.RelayedResponse response) {
