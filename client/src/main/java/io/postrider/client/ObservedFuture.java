@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * observed it, because a caller whose {@code get} has timed out may never look at the future again.
  */
 final class ObservedFuture extends ObservedStage<Void> {
+    /** Ends like the call, even if the application completes this future first. */
+    final CompletableFuture<Void> outcome = new CompletableFuture<>();
+
     private @Nullable CompletableFuture<Void> call;
     private @Nullable Runnable onObserved;
     private boolean isObserved;
@@ -19,8 +22,12 @@ final class ObservedFuture extends ObservedStage<Void> {
         call = source;
         var _ = source.whenComplete((_, failure) -> {
             if (failure == null) {
+                outcome.complete(null);
                 super.complete(null);
-            } else if (!source.isCancelled()) {
+            } else if (source.isCancelled()) {
+                outcome.complete(null);
+            } else {
+                outcome.completeExceptionally(failure);
                 super.completeExceptionally(failure);
             }
         });
@@ -39,7 +46,7 @@ final class ObservedFuture extends ObservedStage<Void> {
 
     /** Returns whether the application needs no further report of the outcome. */
     synchronized boolean isSettled() {
-        return isDone() && (isObserved || isAborted || !isCompletedExceptionally());
+        return outcome.isDone() && ((isObserved && !isAborted) || !outcome.isCompletedExceptionally());
     }
 
     @Override
@@ -49,23 +56,23 @@ final class ObservedFuture extends ObservedStage<Void> {
 
     @Override
     public boolean complete(Void result) {
-        abortCall();
+        markAborted();
         return super.complete(null);
     }
 
     @Override
     public boolean completeExceptionally(Throwable failure) {
-        abortCall();
+        markAborted();
+        if (call != null && !isDone()) {
+            call.cancel(false);
+        }
         return super.completeExceptionally(failure);
     }
 
-    private synchronized void abortCall() {
+    private synchronized void markAborted() {
         if (!isDone()) {
             isAborted = true;
             onObserved = null;
-            if (call != null) {
-                call.cancel(false);
-            }
         }
     }
 

@@ -58,7 +58,10 @@ final class OpenSenders {
 
     CompletableFuture<Void> closeSenders() {
         return CompletableFuture.allOf(Stream.concat(
-                        senders.stream().map(Sender::close), closures.stream().filter(closure -> !closure.isSettled()))
+                        senders.stream().map(Sender::close),
+                        closures.stream()
+                                .filter(closure -> !closure.isSettled())
+                                .map(closure -> closure.outcome))
                 .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -126,6 +126,15 @@ class SenderTest extends ClientFixture {
         sender.flush().join();
     }
 
+    @Test
+    void clientReportsTheFailureOfACloseThatTheCallerCompleted() {
+        PostriderClient other = connectClient();
+        Sender sender = other.openSender().join();
+        sender.send(getChild("missing"), 1);
+        sender.close().complete(null);
+        assertThrowsWith(ErrorCode.MAILBOX_NOT_FOUND, other::close);
+    }
+
     private static void waitUntilDone(Future<?> future) throws InterruptedException {
         while (!future.isDone()) {
             Thread.sleep(10);
