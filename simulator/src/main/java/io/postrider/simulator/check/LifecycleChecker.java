@@ -40,7 +40,8 @@ final class LifecycleChecker extends Checker {
             }
         } else if (command instanceof Command.ApplyOperation(DataRequest.OperationGroup operations)
                 && operations.operation() instanceof Operation.DetachGroup detach
-                && !detach.awaitResult()) {
+                && !detach.awaitResult()
+                && !detach.force()) {
             operations.items().forEach(item -> recordDetachEffect(item, detach.group()));
         }
     }
